@@ -17,7 +17,7 @@ from fairvolt.control.facts.host_letters import is_for_the_store
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.host.switch_desk import parse_switch
-from fairvolt.operator.giving import Giving
+from fairvolt.operator.drafting import Draft
 from fairvolt.scenario.events import with_events
 from fairvolt.signals import Why
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
@@ -211,8 +211,8 @@ def test_a_moved_section_leaves_its_old_pause_while_two_hosts_are_dead():
 
 def idle_after_an_upgrade(monkeypatch, *events):
     """At each tick. As under 0.2.0, no inverter has restraints, and orders are keyed by a CRC."""
-    new, scenario = Giving._new, sunny(40, *events)
-    monkeypatch.setattr(Giving, "_new", lambda *terms: new(*terms)._replace(is_crc_keyed=True))
+    new, scenario = Draft._other, sunny(40, *events)
+    monkeypatch.setattr(Draft, "_other", lambda *terms: new(*terms)._replace(is_crc_keyed=True))
     cluster = VirtualCluster(scenario, "corridor", place(NOON, 5), 5)
     cut_hosts_apart(cluster.node)
     core, run, idle = cluster.node.core, RegionRun(scenario, cluster, lambda block: None), []

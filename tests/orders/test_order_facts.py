@@ -10,7 +10,8 @@ from fairvolt.control.orders.order import Order, OrderKind, order_in
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.errors import InputError
 from fairvolt.host.order_desk import parse_orders
-from fairvolt.operator.giving import KEPT_S, Giving
+from fairvolt.operator.drafting import KEPT_S
+from fairvolt.operator.giving import Giving
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster

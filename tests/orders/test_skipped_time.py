@@ -43,10 +43,10 @@ def test_no_host_is_shown_a_tick_that_is_about_to_be_left_behind(others, away_s,
     assert [call.args[0] for call in process._endpoint.send.call_args_list] == shown
 
 
-def after_a_skip(*events, lost_s=0.0):
-    """The grid skips 40 s in a pause of 50 s, while `lost_s` pass on the hosts' clocks."""
+def after_a_skip(*events, lost_s=0.0, kind="pause", **terms):
+    """The grid skips 40 s in an order of 50 s, while `lost_s` pass on the hosts' clocks."""
     running = Running(with_events(TABLES, events))
-    assert running.give("pause", id="crew", for_s=50)["status"] == "acknowledged"
+    assert running.give(kind, id="crew", for_s=50, **terms)["status"] == "acknowledged"
     step = running.node.step
     running.node.step = lambda tick, clock_s, measured: step(tick, clock_s - 40 + lost_s, measured)
     running._run.grid.skip_to(460)

@@ -14,6 +14,7 @@ from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import reply_of
+from fairvolt.operator.zone_clock import clock_of
 from fairvolt.operator.zone_view import ZoneView
 from fairvolt.scenario.members import STEPPER_ZONE
 from fairvolt.scenario.model import Scenario
@@ -61,10 +62,10 @@ def ask_to_leave(client: Client, zone: Zone, new: Scenario) -> Json:
         hosts = client.hosts_around(zone.hosts)
         replies = [*pool.map(partial(reply_of, client, ORDERS_PATH, {"zone": zone.number}), hosts)]
     view, leaving = ZoneView(zone, replies), leavers(zone, new)
-    now_s = min((reply["clock_s"] for reply in view.timed), default=view.last_clock_s)
+    clock = clock_of(view, min((reply["clock_s"] for reply in view.timed), default=None))
     for order in orders_in(view.held):
         name = leaving.get(order.terms) if order.kind == OrderKind.OPT_OUT else min(leaving.values())
-        if name and order.kind != OrderKind.LIMIT and order.stands(now_s):
+        if name and order.kind != OrderKind.LIMIT and clock.stands(order):
             raise InputError(
                 "{name!r} would leave its zone, and with it the {order} {id}. ".format(name=name, **order.described())
                 + "End that with `fairvolt resume` first, and give it again in the new zone"

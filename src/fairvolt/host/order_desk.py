@@ -96,6 +96,7 @@ def answer_orders(
     answer = {"status": "heard", "clock_s": now_s, **votes(node, hosts, request.facts)}
     answer["devices"] = states.of(rows, flags, request.facts, request.is_brief)
     answer["signed"] = [fact.encode().hex() for fact in _held(node, hosts, zone, running)]
+    answer |= {"leaps": sorted(leaps)} if (leaps := orders.leaps.of(zone)) else {}
     return answer | {"obeys": [kind.name.lower() for kind in OrderKind], "reads_bylines": True}
 
 

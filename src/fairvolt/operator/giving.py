@@ -1,63 +1,45 @@
 """One order on its way to a zone: what to send to its hosts next, and what their replies add up to. It does no I/O."""
 
-import statistics
+import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import accumulate
 from operator import itemgetter
 from typing import Any
 
 from fairvolt.control.facts.fact import Fact, FactKind, Key
-from fairvolt.control.orders.bounds import why_out_of_range
 from fairvolt.control.orders.byline import Origin, parts_of
 from fairvolt.control.orders.order import (
     CLOCK_ERROR_S,
     Order,
     OrderKind,
-    Sweep,
-    is_swept,
-    order_in,
+    is_an_end,
+    limits_in,
     orders_in,
-    packed,
     sweep_of,
 )
 from fairvolt.control.orders.signatures import signed
+from fairvolt.control.orders.superseding import MOST_AHEAD_S, superseded
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.api_server import BODY_LIMIT_BYTES
 from fairvolt.host.order_desk import ENDED, TAKEN, fact_from_text
-from fairvolt.keys.scope import ALL, RESUME, verb_of
 from fairvolt.keys.signer import Signer, name_of, origin_of
 from fairvolt.operator.counting import MACHINE, StoreVotes, counted_with_stores
-from fairvolt.operator.limit_drafts import MOST_AHEAD_S, after_all_limits_s, is_repeat, new_limit
+from fairvolt.operator.drafting import Draft, NoneFound, NotFound, Refused
+from fairvolt.operator.limit_drafts import Period, is_repeat
 from fairvolt.operator.log import Json
 from fairvolt.operator.roster import Roster
+from fairvolt.operator.zone_clock import ZoneClock, clock_of
 from fairvolt.operator.zone_view import Standing, ZoneView
-from fairvolt.scenario.order_events import MOST_RESUMED, order_id
+from fairvolt.scenario.order_events import MOST_RESUMED
 from fairvolt.store.quorums import may_hide_copies
-from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.zones import Zone
 
-KEPT_S = 7 * 86_400  # what has ended is swept after this, by when any order has spread
-MOST_STANDING = 400  # in one zone, so that a sweep can name them
-_ROOM_FOR_PAUSES = 20
-_LAST_DATE_S = 2**32 - 1
-_SPREADING_TICKS = 5 * TICKS_PER_S  # leaves the other half of promise 2's time to act
+_OUTVOTING = 3  # clocks, of which one may be wrong
 _ROOM_FOR_ORDERS = BODY_LIMIT_BYTES - 500  # in one request, beside the name of a device
 SUPERSEDED = "a later limit has taken its place"
 _OBEYED_BY_0_3 = ("pause", "band", "reserve", "opt_out")
 _UNSIGNED_TO_0_3 = "the order is not signed with this cluster's operator-key"
 _TOO_OLD: Json = {"status": "refused", "reason": "its release would not obey that order: upgrade it"}
-
-
-class _Refused(Exception):
-    pass
-
-
-class _NotFound(_Refused):
-    """Machines that do not answer may have it."""
-
-
-class _NoneFound(_NotFound):
-    """Not one of the orders that a resume means."""
 
 
 class Giving:
@@ -66,17 +48,23 @@ class Giving:
     path = ORDERS_PATH
 
     def __init__(
-        self, fields: Mapping[str, Any], zone: Zone, signer: Signer | bytes, begins_s: float | None = None
+        self,
+        fields: Mapping[str, Any],
+        zone: Zone,
+        signer: Signer | bytes,
+        begins_s: float | None = None,
+        period: Period | None = None,
     ) -> None:
         """Its `for_s` counts from `begins_s`, or else from when it is signed.
 
+        A limit keeps to its `period` on the wall clock, however long the zone takes to answer.
         The operator's key as mere bytes signs without a byline, so that a scenario's letters are the same on any day.
         """
-        self._begins_s = begins_s
+        self._begins_s, self._period, self._has_doubted = begins_s, period, False
         self.is_urgent = fields["order"] in ("pause", "limit") or bool(fields.get("ends"))
         self.fields, self.zone, self._signer = fields, zone, signer
         self.orders: list[Order] = []  # as signed, once a host has said what the zone holds
-        self.now_s = 0.0
+        self.clock = ZoneClock(0.0, 0.0)  # by the last round
         self.is_elsewhere = False  # the zone has none of the orders that a resume names
         self.answer: Json = {"status": "retry", "reason": "no controller of the zone answers"}
         self._signed: list[str] = []
@@ -84,6 +72,10 @@ class Giving:
         self._machines = 0  # that may have part of the zone; a silent one of another zone is not asked again
         self._view = ZoneView(zone, [])  # by the last round
         self.votes, self.roster = StoreVotes(), Roster()
+
+    @property
+    def now_s(self) -> float:
+        return self.clock.now_s
 
     @property
     def hosts(self) -> list[int]:
@@ -104,16 +96,15 @@ class Giving:
         self._view = view = ZoneView(self.zone, replies)
         self.votes.take(replies, self.zone.hosts)
         self._machines = max(self._machines, sum(reply.get("devices") != [] for reply in replies))
-        if (clock_s := view.clock_s) is not None:
-            self.now_s = clock_s if wall_clock_s is None else wall_clock_s
-        else:
-            self.now_s = max(self.now_s, view.last_clock_s)
+        self.clock = clock_of(view, wall_clock_s, self.now_s)
         try:
             if view.refusal and not view.running:
-                raise _Refused(view.refusal)
+                raise Refused(view.refusal)
+            if self._is_superseded() and self._has_twin():
+                self.orders, self._signed = [], []
             if self._is_superseded():
                 if self.answer["status"] != "acknowledged":
-                    raise _Refused(SUPERSEDED)
+                    raise Refused(SUPERSEDED)
                 self.answer = self.answer | {"not_yet": []}
                 return
             if self.orders and self._is_swept():
@@ -122,17 +113,17 @@ class Giving:
                 self._require_unbeaten()
                 self.answer = self._counted() | ({"problem": view.objection} if view.objection else {})
             elif view.timed or (view.has_stores and self._needs_no_clock):
-                self._unsent = [self._sign(fact).encode().hex() for fact in self._drafted()]
+                self._unsent = [self._sign(fact).encode().hex() for fact in self._drafted(wall_clock_s)]
             if self._unsent and (not self._signed or self.answer["status"] == "acknowledged"):
                 sizes = accumulate(len(text) + len('"", ') for text in self._unsent[:MOST_RESUMED])
                 count = sum(size <= _ROOM_FOR_ORDERS for size in sizes) or 1
                 self._signed, self._unsent = self._unsent[:count], self._unsent[count:]
                 self.votes.begin_again()
                 self.answer = {"status": "retry", "reason": "it is on its way"}
-        except _Refused as reason:
-            is_open = isinstance(reason, _NotFound) and view.may_hide_orders
+        except Refused as reason:
+            is_open = isinstance(reason, NotFound) and view.may_hide_orders
             self.answer = {"status": "retry" if is_open else "refused", "reason": str(reason)}
-            self.is_elsewhere = isinstance(reason, _NoneFound) and not is_open
+            self.is_elsewhere = isinstance(reason, NoneFound) and not is_open
 
     @property
     def _held(self) -> dict[Key, Fact]:
@@ -152,7 +143,7 @@ class Giving:
         if fact.kind != FactKind.ORDER:
             return signer.signed(fact)
         origin: Origin | None = None
-        if fields["order"] == "resume":
+        if is_an_end(fact):
             ended = self._held[fact.key]
             name, origin = name_of(ended), origin_of(ended)
         else:
@@ -186,111 +177,57 @@ class Giving:
         return any(map(sweep_of(self.zone.number, self._held).voids, self.orders))
 
     def _is_superseded(self) -> bool:
-        is_limit = self.orders and self.fields["order"] == "limit"
-        return bool(is_limit and not self._is_swept() and is_swept(self._held, self.orders[0].fact()))
+        if not self.orders or self.fields["order"] != "limit" or self._is_swept():
+            return False
+        own = self.orders[0]
+        limits = [own, *(limit for limit in limits_in(self._held.values()) if limit.fact().key != own.fact().key)]
+        return own in superseded(limits) or own not in self.clock.current(limits)
+
+    def _has_twin(self) -> bool:
+        """Whether another giver has signed the same limit at the same moment, as two gateways do."""
+        own, limits = self.orders[0], self.clock.current([*limits_in(self._held.values())])
+        twins = (limit for limit in limits if limit != own and limit[:4] == own[:4] and self.clock.stands(limit))
+        return any(is_repeat(own, limit, self.clock) for limit in twins)
 
     def _require_unbeaten(self) -> None:
         """Those that answered first may have missed an earlier use of its id."""
         own = self.orders[0]
         for held in () if own.ended else orders_in(self._held):
             if held.fact().key == own.fact().key and (held.ended or held[:4] != own[:4]):
-                raise _Refused(ENDED if held[:4] == own[:4] else TAKEN)
+                raise Refused(ENDED if held[:4] == own[:4] else TAKEN)
 
-    def _drafted(self) -> list[Fact]:
-        view, held, heard = self._view, self._held, self._view.timed
-        known, sweep = orders_in(held), sweep_of(self.zone.number, held)
-        given_s = max(int(self.now_s), sweep.before_s)
-        if (
-            heard and "for_s" not in self.fields
-        ):  # its date only ranks it, and the operator's clock may be behind a sweep's
-            theirs_s = statistics.median_low(reply["clock_s"] for reply in heard) - CLOCK_ERROR_S
-            given_s = max(given_s, int(min(theirs_s, _LAST_DATE_S)))
+    def _drafted(self, wall_clock_s: float | None) -> list[Fact]:
+        draft, clock = Draft(self.fields, self._view, self.clock, self._may), self.clock
         if self.fields["order"] == "resume":
-            spreading_ticks = _SPREADING_TICKS * ("via" in self.fields)
-            named = self._named(known)
-            if barred := next((order for order in named if not self._may(RESUME, verb_of(order.kind))), None):
-                raise _Refused(f"to end that order, a key must also allow `{verb_of(barred.kind)}`")
-            self.orders = [order if order.ended else order.end(given_s, spreading_ticks) for order in named]
-            return [order.fact() for order in self.orders]
-        standing = frozenset(order.id for order in known if order.stands(self.now_s))
-        if self.fields["order"] == "limit":
-            self.orders = [self._unless_given(self._limit(known, sweep, heard), known, len(standing))]
-            return [self.orders[0].fact()]
-        self.orders = [self._new(known, len(standing), given_s)]
-        sweep = Sweep(self.zone.number, int(self.now_s) - KEPT_S, standing)
-        # It voids any old order that it has not seen, so too few may be silent to hide one, or have another clock.
-        hosts = {
-            each["host"]
-            for reply in view.running
-            if self._is_on_time(reply)
-            for each in reply["devices"]
-            if each["running"]
-        }
-        silent = max(self._machines, len(self.zone.hosts)) - len(hosts)
-        has_seen_all = not may_hide_copies(silent) and silent < len(hosts)
-        if self.votes.cell:
-            has_seen_all = bool(hosts) and view.is_whole
-        sweeps = has_seen_all and len(standing) <= MOST_STANDING and self._may(ALL)
-        return [self.orders[0].fact(), *([sweep.fact()] if sweeps and any(map(sweep.voids, known)) else [])]
-
-    def _new(self, known: Sequence[Order], standing: int, given_s: int) -> Order:
-        fields, kind = self.fields, OrderKind[self.fields["order"].upper()]
-        terms = packed(*fields.get("band_pu", [fields.get("soc", 0)]))
-        terms = self.zone.ids[fields["member"]] if kind == OrderKind.OPT_OUT else terms
-        begins_s = self.now_s if self._begins_s is None else self._begins_s
-        length_s = max(fields["for_s"] + begins_s - int(self.now_s), 1) if "for_s" in fields else 0
-        length_ticks = round(length_s * TICKS_PER_S)
-        order = Order(self.zone.number, order_id(fields["id"]), kind, terms, given_s, length_ticks)
-        return self._unless_given(order, known, standing)
-
-    def _limit(self, known: Sequence[Order], sweep: Sweep, heard: Sequence[Json]) -> Order:
-        if self._begins_s is not None:  # a scenario's has its own date, so that a repeat displaces no later one
-            return new_limit(self.fields, self.zone.number, self._begins_s)
-        if (ahead_s := self.now_s - statistics.median_high(reply["clock_s"] for reply in heard)) > MOST_AHEAD_S:
-            raise _Refused(
-                f"this machine's clock is {ahead_s:,.0f} s ahead of most of the zone's: set those that are wrong"
+            ends = draft.ends()
+            if any(end.kind == OrderKind.LIMIT for end in ends) and self._doubts_clocks() and not self._has_doubted:
+                self._has_doubted = True  # so a mesh is asked in full, once
+                return []
+            self.orders = ends
+            return [end.fact() for end in ends]
+        if self.fields["order"] == "limit" and self._doubts_clocks(MOST_AHEAD_S):
+            reason = (
+                f"the few clocks that it has heard are {clock.now_s - clock.machines_s:,.0f} s behind this machine's"
             )
-        return new_limit(self.fields, self.zone.number, self.now_s, max(after_all_limits_s(known), sweep.before_s))
+            self.answer = {"status": "retry", "reason": reason}
+            return []
+        period = self._period and self._period.later_by(clock.now_s - (wall_clock_s or time.time()))
+        self.orders = [draft.order(self._begins_s, period)]
+        return [self.orders[0].fact(), *(draft.tidying() if self._has_seen_all() else ())]
 
-    def _unless_given(self, order: Order, known: Sequence[Order], standing: int) -> Order:
-        """Or else the one that it repeats."""
-        if why := why_out_of_range(order):
-            raise _Refused(why)
-        key, kind = order.fact().key, order.kind
-        namesakes = sorted((each for each in known if each.id == order.id), key=lambda each: each.fact().key == key)
-        if not namesakes:
-            if any(each.fact().key == key for each in known):
-                raise _Refused(TAKEN)
-            if standing >= MOST_STANDING - _ROOM_FOR_PAUSES * (kind != OrderKind.PAUSE):
-                raise _Refused(f"the zone has {standing} orders in force, which is the limit")
-            return order
-        if not (earlier := namesakes[-1]).stands(self.now_s):
-            raise _Refused(ENDED)
-        is_as_long = self._begins_s is not None or abs(earlier.length_ticks - order.length_ticks) <= TICKS_PER_S
-        if earlier[:4] != order[:4] or not (is_repeat(order, earlier) if kind == OrderKind.LIMIT else is_as_long):
-            raise _Refused(TAKEN)
-        return earlier
+    def _doubts_clocks(self, by_s: float = CLOCK_ERROR_S) -> bool:
+        """Whether the zone seems to be behind on the word of too few. Over a mesh, the first is its entry box's."""
+        is_few = len(self._view.timed) < min(len(self.zone.hosts), _OUTVOTING) and not self._view.has_stores
+        return is_few and self.clock.now_s - self.clock.machines_s > by_s
 
-    def _named(self, known: Sequence[Order]) -> list[Order]:
-        standing = [order for order in known if order.stands(self.now_s)]
-        listed = ", ".join("{order} {id}".format(**order.described()) for order in standing[:MOST_RESUMED]) or "nothing"
-        ids = {name: order_id(name) for name in self.fields["ends"]}
-        if unknown := [name for name, id_ in ids.items() if all(order.id != id_ for order in known)]:
-            why = f"no controller that answers has an order {unknown[0]!r}. In force: {listed}"
-            raise _NoneFound(why) if len(unknown) == len(ids) else _NotFound(why)
-        named = [order for id_ in ids.values() for order in known if order.id == id_] or self._pauses(known)
-        if not named:
-            raise _NoneFound(f"it finds no pause. In force: {listed}")
-        return named
-
-    def _pauses(self, known: Sequence[Order]) -> list[Order]:
-        """Those that stand on any machine. With none, those that were ended last: it may be a repeat of that."""
-        standing = {fact.key for fact in self._view.signed if (order := order_in(fact)) and order.stands(self.now_s)}
-        obeyed = {int(id_, 16) for state in self._view.states for id_ in state["in_force"]}
-        pauses = [order for order in known if order.kind == OrderKind.PAUSE]
-        last_end_s = max((order.given_s for order in pauses if order.ended), default=None)
-        in_force = [order for order in pauses if order.fact().key in standing or order.id in obeyed]
-        return in_force or [order for order in pauses if order.ended and order.given_s == last_end_s]
+    def _has_seen_all(self) -> bool:
+        """Too few machines are silent to hide an order, or have another clock."""
+        on_time = filter(self._is_on_time, self._view.running)
+        hosts = {each["host"] for reply in on_time for each in reply["devices"] if each["running"]}
+        if self.votes.cell:
+            return bool(hosts) and self._view.is_whole
+        silent = max(self._machines, len(self.zone.hosts)) - len(hosts)
+        return not may_hide_copies(silent) and silent < len(hosts)
 
     def _counted(self) -> Json:
         told, replies = self._view.states, self._view.replies
@@ -308,7 +245,9 @@ class Giving:
 
         answer: Json = {
             **counted_with_stores(told, self.zone.hosts, self.votes, "via" in self.fields),
-            "orders": [order.described() | {"until_s": order.until_s} for order in self.orders],
+            "orders": [
+                order.described() | {"until_s": order.until_s} | self.clock.described(order) for order in self.orders
+            ],
             "in_force": [name for name in bound if name in has_it],
             "not_yet": [name for name in bound if name in running and name not in has_it],
             "no_answer": [name for name in bound if name not in running],

@@ -5,8 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, Sweep, packed
-from fairvolt.control.orders.superseding import MOST_AHEAD_S as MOST_AHEAD_S
-from fairvolt.control.orders.superseding import displaced, span_of, superseded
+from fairvolt.control.orders.superseding import MOST_AHEAD_S, displaced, span_of, superseded
 from fairvolt.operator.zone_clock import ZoneClock
 from fairvolt.scenario.order_events import order_id
 from fairvolt.units import TICK_S, TICKS_PER_S
@@ -58,10 +57,6 @@ def new_limit(fields: Mapping[str, Any], zone: int, now_s: float, earliest_s: fl
     )
 
 
-def after_all_limits_s(known: Sequence[Order]) -> float:
-    return max((order.dated_s + 0.001 for order in known if order.kind == OrderKind.LIMIT), default=0.0)
-
-
 def end_of(limit: Order, sweep: Sweep, clock: ZoneClock) -> Order:
     """If its date is past the limit's start, it ends earlier limits too. So it goes by the earlier of two clocks."""
     return limit.end(max(int(clock.now_for(limit) - max(clock.now_s - clock.machines_s, 0)), sweep.before_s))
@@ -78,12 +73,16 @@ def ends_of_replaced(known: Sequence[Order], sweep: Sweep, clock: ZoneClock) -> 
     return sorted({*ends} - superseded([*limits, *ends]))
 
 
-def is_repeat(limit: Order, earlier: Order) -> bool:
-    """Whether it lasts as long as the earlier one, or ends at the same time."""
+def is_repeat(limit: Order, earlier: Order, clock: ZoneClock) -> bool:
+    """Whether the same options may have given both."""
+    later_s = limit.begins_s - (earlier.begins_s + clock.now_s - clock.now_for(earlier))
+    waits_as_long = abs(limit.delay_ticks - earlier.delay_ticks) <= _REPEAT_S * TICKS_PER_S
+    if not (abs(later_s) <= CLOCK_ERROR_S or waits_as_long or (not limit.delay_ticks and clock.has_begun(earlier))):
+        return False
     if limit.until_s is None or earlier.until_s is None:
         return limit.until_s == earlier.until_s
-    later_s = limit.until_s - earlier.until_s
-    return abs(later_s) <= CLOCK_ERROR_S or abs(later_s - (limit.begins_s - earlier.begins_s)) <= 1
+    longer_s = (limit.until_s - limit.begins_s) - (earlier.until_s - earlier.begins_s)
+    return abs(longer_s) <= 1 + _TIE_S or abs(later_s + longer_s) <= CLOCK_ERROR_S
 
 
 def _limits_among(orders: Iterable[Order]) -> list[Order]:

@@ -29,6 +29,7 @@ from fairvolt.wire.zones import Zone
 if TYPE_CHECKING:
     from fairvolt.operator.client import Client
     from fairvolt.operator.giving import Giving
+    from fairvolt.operator.limit_drafts import Period
 
 _UNITS_S = {"s": 1, "sec": 1, "second": 1, "m": 60, "min": 60, "minute": 60, "h": 3600, "hour": 3600}
 _UNITS_S |= {"d": 86_400, "day": 86_400}
@@ -73,7 +74,7 @@ def share(text: str) -> float:
 
 
 @rare_collections()  # the replies about a whole fleet are millions of objects
-def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
+def order(args: argparse.Namespace, kind: str, period: "Period | None" = None, **terms: Any) -> int:
     from fairvolt.operator.giving import Giving
     from fairvolt.operator.ordering import give_all_by_hand
     from fairvolt.operator.signing import byline_fields, require_scope, signer_for
@@ -99,7 +100,7 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     again = "Repeat the command" if kind == "resume" else f"Repeat it with --id {fields['id']}"
     if kind != "resume" and args.id is None:  # shown first, since a command that is killed can show nothing
         print(f"If this is cut short, repeat it with --id {fields['id']}", file=sys.stderr, flush=True)
-    code, givings = 0, [Giving(fields | {"zone": name}, zones[name], signer) for name in names]
+    code, givings = 0, [Giving(fields | {"zone": name}, zones[name], signer, period=period) for name in names]
     with sending(again):
         for name, answer in _that_matter(givings, give_all_by_hand(client, givings, args.timeout), args.all_zones):
             lines = [json.dumps({"zone": name, **answer})] if args.json else answer_lines(name, fields, answer, again)
@@ -203,8 +204,10 @@ def answer_lines(zone: str, fields: Json, answer: Json, again: str) -> list[str]
         disks = f"{answer['disks']} disks" if answer["disks"] > 1 else "the zone's only disk, and is lost if that is"
         lines = [f"{zone}: acknowledged: {'the end of ' * ('ends' in fields)}{what} is on {disks}"]
     bound = sum(len(answer[key]) for key in ("in_force", "not_yet", "no_answer"))
-    held = "Kept for later by" if fields.get("in_s") else "Held by" if fields.get("standing") else "In force on"
-    lines.append(f"{held} {len(answer['in_force']):,} of {bound:,} controllers.")
+    in_s = answer["orders"][0].get("in_s")
+    held = "Kept for later by" if in_s else "Held by" if fields.get("standing") else "In force on"
+    start = f" It begins in {in_s:,.0f} s." if in_s else ""
+    lines.append(f"{held} {len(answer['in_force']):,} of {bound:,} controllers.{start}")
     unreached = {*answer.get("unreached", ())}
     named = answer | {"no_answer": [name for name in answer["no_answer"] if name not in unreached]}
     lines += [f"{title}: {_listed(named[key])}" for key, title in _LISTS.items() if named.get(key)]

@@ -9,14 +9,15 @@ from typing import NamedTuple
 
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.bounds import has_sound_terms
-from fairvolt.control.orders.order import OrderKind, is_limit, is_swept, order_in
-from fairvolt.control.orders.superseding import limit_at
+from fairvolt.control.orders.order import Order, OrderKind, order_in, orders_in
+from fairvolt.control.orders.superseding import precedence
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.keys.signer import author_of, described_byline, is_authorized
 from fairvolt.operator.client import CONCURRENT_REQUESTS, PAUSE_S, Client
 from fairvolt.operator.counting import MACHINE
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import replies_of
+from fairvolt.operator.zone_clock import ZoneClock, clock_of
 from fairvolt.operator.zone_view import Standing, ZoneView
 from fairvolt.wire.zones import Zone
 
@@ -85,10 +86,12 @@ def described_orders(client: Client, views: Mapping[str, ZoneView]) -> list[Json
         is_revoked = author and revocations().is_revoked_since(author.holder, author.serial)
         return is_revoked or not is_authorized(signed, present_key)
 
-    def now_s(view: ZoneView) -> float:
-        return time.time() if client.has_agents else view.last_clock_s if view.clock_s is None else view.clock_s
-
-    return [{"zone": name, **row} for name, view in views.items() for row in _described(view, now_s(view), is_void)]
+    wall_clock_s = time.time() if client.has_agents else None
+    return [
+        {"zone": name, **row}
+        for name, view in views.items()
+        for row in _described(view, clock_of(view, wall_clock_s), is_void)
+    ]
 
 
 def _to_ask_again(view: ZoneView) -> list[int]:
@@ -98,25 +101,31 @@ def _to_ask_again(view: ZoneView) -> list[int]:
     return [host for host, standing in view.standings.items() if standing in unheard and host in asked]
 
 
-def _described(view: ZoneView, now_s: float, is_void: Callable[[Fact], bool]) -> list[Json]:
-    held = [fact for fact in view.held.values() if not is_swept(view.held, fact)]
+def _without_twins(orders: list[Order]) -> list[Order]:
+    """Two givers may have signed one limit at the same moment. The later stands for both."""
+    limits = sorted((order for order in orders if order.kind == OrderKind.LIMIT), key=precedence)
+    latest = {(limit.id, limit.terms, limit.ended): limit for limit in limits}
+    return [*(order for order in orders if order.kind != OrderKind.LIMIT), *latest.values()]
+
+
+def _described(view: ZoneView, clock: ZoneClock, is_void: Callable[[Fact], bool]) -> list[Json]:
+    orders = {*_without_twins(clock.current(orders_in(view.held)))}
     names = {id_: name for name, id_ in view.zone.ids.items()} | {each["id"]: each["device"] for each in view.states}
     obeying = Counter[str]()
     for state in view.states:
         obeying.update(dict.fromkeys(state["in_force"], 1 + len(state.get("alike", ()))))
-    rows, binding = [], limit_at(filter(None, map(order_in, filter(is_limit, held))), now_s)
-    for fact in held:
-        if not (order := order_in(fact)):
+    rows, binding = [], clock.limit_in_force([*filter(has_sound_terms, orders)])
+    for fact in view.held.values():
+        if not (order := order_in(fact)) or order not in orders:
             continue
-        row = order.described() | described_byline(fact)
+        row, now_s = order.described() | described_byline(fact), clock.now_for(order)
         row["state"] = RESUMED if order.ended else IN_FORCE if order.stands(now_s) else RAN_OUT
         row["left_s"] = round(order.until_s - now_s, 1) if order.stands(now_s) and order.until_s else None
         row["obeyed_by"] = obeying[row["id"]]
-        if row["state"] == RAN_OUT and row["obeyed_by"] and now_s > (order.until_s or 0) + 1:  # the clock has leapt
+        if row["state"] == RAN_OUT and row["obeyed_by"] and now_s > (order.until_s or 0) + 1:  # by their own clocks
             row["state"] = IN_FORCE
         if order.kind == OrderKind.LIMIT and order.stands(now_s):
-            row["binds"] = order == binding
-            row |= {"in_s": round(order.begins_s - now_s, 1)} if order.delay_ticks and order.begins_s > now_s else {}
+            row |= {"binds": order == binding} | clock.described(order)
         if order.kind == OrderKind.OPT_OUT:
             row["member"] = names.get(order.terms, f"device {order.terms}")
         if not has_sound_terms(order):

@@ -83,11 +83,12 @@ def _events(giving: Giving, held_by: Iterable[str]) -> list[Json]:
     fields.pop("reason", None)  # the audit has no use for it
     if "ends" in fields:
         fields["ends"] = [each.described()["id"] for each in giving.orders]
-    elif order.delay_ticks and order.begins_s > giving.now_s:
-        fields["in_s"] = round(order.begins_s - giving.now_s, 1)
+    elif not giving.clock.has_begun(order):
+        fields["in_s"] = round(order.begins_s - giving.clock.now_for(order), 1)
+        fields |= {} if order.until_s is None else {"for_s": max(round(order.until_s - order.begins_s, 1), 1)}
     else:
         fields.pop("in_s", None)
-        fields |= {} if order.until_s is None else {"for_s": max(order.until_s - giving.now_s, 1)}
+        fields |= {} if order.until_s is None else {"for_s": max(order.until_s - giving.clock.now_for(order), 1)}
     event = {"at_s": round(max(giving.now_s, 0), 1), "kind": "order", **fields}
     room = BODY_LIMIT_BYTES - len(json.dumps(event))
     return [event | {"held_by": part} for part in in_parts(held_by, lambda name: len(json.dumps(name)), room)]

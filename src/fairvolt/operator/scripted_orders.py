@@ -12,7 +12,8 @@ from fairvolt.host.api_client import IS_VOID
 from fairvolt.host.order_desk import parse_orders
 from fairvolt.logs import log
 from fairvolt.operator.client import Client
-from fairvolt.operator.giving import KEPT_S, Giving
+from fairvolt.operator.drafting import KEPT_S
+from fairvolt.operator.giving import Giving
 from fairvolt.operator.spreading import give
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.order_events import lasts_s, order_id, with_id

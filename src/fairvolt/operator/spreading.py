@@ -6,7 +6,6 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from typing import Protocol, TypeVar
 
 from fairvolt.host.api_server import ORDERS_LIMIT_BYTES
@@ -133,9 +132,20 @@ def _round(
             asked[host][at] = message
     is_drafted = any(each.errand.is_drafted for each in pending.values())
     is_stalled = all(each.is_stalled for each in pending.values())
-    ask = partial(replies_of, client, path, is_drafted=is_drafted, deadline_s=deadline_s if is_stalled else 0)
-    replies = dict(zip(asked, pool.map(ask, asked, asked.values()), strict=True))
-    return {at: [replies[host][at] for host in each.hosts] for at, each in pending.items()}
+
+    def ask(host: int) -> tuple[dict[int, Json], float]:
+        return replies_of(
+            client, path, host, asked[host], is_drafted, deadline_s if is_stalled else 0
+        ), time.monotonic()
+
+    answers, now_s = dict(zip(asked, pool.map(ask, asked), strict=True)), time.monotonic()
+
+    def reply(host: int, at: int) -> Json:
+        """Its clock has gone on while the slowest host was waited for."""
+        own, came_s = answers[host]
+        return own[at] | {"clock_s": own[at]["clock_s"] + now_s - came_s} if "clock_s" in own[at] else own[at]
+
+    return {at: [reply(host, at) for host in each.hosts] for at, each in pending.items()}
 
 
 def replies_of(

@@ -186,6 +186,10 @@ def is_limit(fact: Fact) -> bool:
     return fact.kind == FactKind.ORDER and fact.value[:1] == _LIMIT_BYTE
 
 
+def is_an_end(fact: Fact) -> bool:
+    return fact.kind == FactKind.ORDER and fact.version >= _ENDED
+
+
 def limit_in(fact: Fact) -> Order | None:
     """A limit, or the end of one."""
     return order_in(fact) if is_limit(fact) else None
@@ -240,7 +244,7 @@ def orders_in(held: Mapping[Key, Fact]) -> list[Order]:
 
 def ends_for(device: int, zones: Collection[int], held: Mapping[Key, Fact]) -> Iterator[Order]:
     """The ends of the device's own opt-outs, and of those zones' other orders."""
-    ends = filter(None, (order_in(fact) for fact in held.values() if fact.version >= _ENDED and not is_limit(fact)))
+    ends = filter(None, (order_in(fact) for fact in held.values() if is_an_end(fact) and not is_limit(fact)))
     return (end for end in ends if (end.terms == device if end.kind == OrderKind.OPT_OUT else end.zone in zones))
 
 

@@ -70,8 +70,7 @@ def precedence(limit: "Order") -> tuple[bool, int, int, float, int]:
 
 def limit_at(limits: Iterable["Order"], now_s: float) -> "Order | None":
     """Among those of one zone."""
-    due = (limit for limit in limits if limit.stands(now_s) and limit.has_begun(now_s))
-    return max(due, key=precedence, default=None)
+    return max((each for each in limits if each.stands(now_s) and each.has_begun(now_s)), key=precedence, default=None)
 
 
 def displaced(limits: Collection["Order"], now_s: Callable[["Order"], float]) -> set["Order"]:
