@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 from rigs.processes import real_cluster
@@ -11,8 +12,14 @@ from rigs.processes.real_cluster import logged, until
 from rigs.runs.ordered_zones import NAMES, NOON, ZONE, sunny
 
 from fairvolt.cli import main
+from fairvolt.gateway.desk import Outcome
+from fairvolt.gateway.points import POINTS, Group
+from fairvolt.gateway.readings import FIGURES, Quality, Reading
+from fairvolt.gateway.settings import Dnp3Settings, Tls
+from fairvolt.operator.zones import IN_ORDER
 from fairvolt.scenario.write import write_scenario
 from fairvolt.units import SOLAR
+from fairvolt.wire.zones import Zone
 
 pytest.importorskip("py1815", reason="needs fairvolt[dnp3]")
 pytest.importorskip("opendnp3", reason="needs fairvolt[dev]")
@@ -72,6 +79,37 @@ def test_two_gateways_give_one_order_and_confirm_none_that_is_not_acknowledged(s
     assert hasty.limit(10) == "DOWNSTREAM_FAIL"
     site.start_host(0)
     assert both[0].limit(10) == "SUCCESS"
+
+
+def test_a_control_that_has_waited_through_a_freeze_is_not_carried_out(monkeypatch):
+    from py1815.control import AnalogOutput, CommandStatus
+
+    from fairvolt.gateway import dnp3
+
+    clock, given = SimpleNamespace(s=0), []
+    monkeypatch.setattr(dnp3, "time", SimpleNamespace(monotonic=lambda: clock.s))
+
+    def carry_out(_source, plans, timeout_s):
+        given.extend(plans)
+        clock.s += timeout_s
+        return [Outcome.ACKNOWLEDGED]
+
+    desk = SimpleNamespace(allows=lambda *_: True, carry_out=carry_out)
+    controls = dnp3._Controls(Dnp3Settings(Tls(), controls=True), {ZONE: Zone(0, {}, [])}, desk)
+    statuses = []
+    for frozen_s in (3, 3, 20, 2):
+        clock.s += frozen_s
+        controls.beat()
+        statuses += controls.operate([SimpleNamespace(index=0, command=AnalogOutput(40))])
+    assert [each == CommandStatus.SUCCESS for each in statuses] == [True, True, False, True] and len(given) == 3
+
+
+def test_the_outputs_of_a_zone_that_takes_no_orders_are_not_online():
+    from fairvolt.gateway.dnp3 import _Value
+
+    reading = Reading(IN_ORDER, Quality.GOOD, dict.fromkeys(FIGURES, 1), 0, "its key is revoked")
+    flags = {group: _Value.of(group, POINTS[group][0], reading).flags for group in Group}
+    assert flags == {group: COMM_LOST if "OUTPUT" in group.name else ONLINE for group in Group}
 
 
 def test_it_takes_up_an_added_host_and_a_rotated_key(site):

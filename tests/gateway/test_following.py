@@ -253,6 +253,17 @@ def test_a_control_with_no_end_is_ordered_anew_before_its_order_runs_out(world):
     assert max(order.length_ticks for *_, order in world.given) < LONGEST_S * TICKS_PER_S
 
 
+def test_while_most_boxes_are_silent_the_rest_get_a_stricter_limit_and_no_looser_one(world):
+    world.is_half_dead = True
+    world.add("strict", 0.2, 0, 600)
+    gateway = Gateway(world, "first")
+    assert shares_over(world, 10) == [None, 0.2]
+    world.add("loose", 0.9, 0, 600)
+    assert shares_over(world, 30) == [0.2] and gateway.told("loose") == []
+    world.is_half_dead = False
+    assert shares_over(world, 70) == [0.2, 0.9]
+
+
 def test_the_orders_of_0_4_0_are_its_own_only_if_its_key_has_signed_them(world):
     world.limit("first", "sep-0123abcd-89abcdef", 0.3, for_s=600)
     world.limit(PERSON, "sep-0123abcd", 0.7, standing=True)

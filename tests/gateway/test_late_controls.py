@@ -19,6 +19,7 @@ from fairvolt.host.api_server import Reply
 from fairvolt.host.order_desk import fact_from_text
 from fairvolt.operator import ordering
 from fairvolt.scenario.order_events import MOST_RESUMED
+from fairvolt.wire.installed import Installed, write_installed
 
 ZONE, BOXES, LONG_S = "F01", 5, 100
 PAUSE = partial(set_points.pause, 0)
@@ -34,6 +35,7 @@ class Street(Machines):
     def __init__(self, path):
         super().__init__(path, boxes=[BOXES])
         self.held, self.silent, self.answer = {box: set() for box in self.all}, set(), self._answer
+        self.cannot_limit = set()
         self.starting = set()  # their controllers do not run yet
         self.desk = Desk(self.folder, personal_key(self.folder.path))
 
@@ -64,6 +66,7 @@ class Street(Machines):
             "in_force": [f"{e.id:08x}" for e in orders if not e.ended],
         }
         state |= {"running": True, "saved": True, "in_zone": True, "may_hold_curve": False}
+        state["cannot_limit"] = box in self.cannot_limit
         said = {"status": "heard", "clock_s": time.time(), "signed": [*self.held[box]], "devices": [state]}
         if box in self.starting:
             said |= {"signed": [], "devices": [state | {"running": False, "in_force": []}]}
@@ -110,6 +113,22 @@ def test_it_tells_why_a_zone_takes_no_orders_until_it_does_again(street):
     assert until(lambda: street.desk.troubles) == {ZONE: "it is silent"}
     street.silent = set()
     until(lambda: street.desk.check([]) or not street.desk.troubles)
+
+
+def test_a_limit_that_no_pv_system_can_follow_is_not_confirmed(street):
+    street.cannot_limit = {*street.all}
+    assert street.control(limit(0.3)) == Outcome.NOT_EVERYWHERE
+    street.cannot_limit.pop()
+    assert street.control(limit(0.4)) == Outcome.ACKNOWLEDGED
+
+
+def test_it_counts_the_boxes_that_are_installed_by_now(street):
+    names = [*street.folder.placement()]
+    for count in (2, BOXES):
+        write_installed(street.folder.path, Installed(frozenset(names[:count])))
+        street.silent = {*street.all[count:]}
+        assert [street.control(PAUSE), street.control(set_points.resume)] == [Outcome.ACKNOWLEDGED] * 2
+        assert all(street.held[box] for box in street.all[:count])
 
 
 def test_a_renewed_set_point_lasts_for_its_whole_length(street):

@@ -65,6 +65,8 @@ def test_figures_are_retained_through_a_new_broker_and_a_last_will_tells_of_the_
 
 
 def test_each_new_figure_is_sent_and_a_gateway_that_stops_takes_them_back(site):
+    from paho.mqtt.publish import single
+
     from fairvolt.gateway.mqtt import Publisher
 
     start_broker(site, port := free_port())
@@ -74,6 +76,11 @@ def test_each_new_figure_is_sent_and_a_gateway_that_stops_takes_them_back(site):
     latest[ZONE] = Reading("unseen", Quality.PARTIAL, {"kw": 1.0}, 2)
     publisher.publish()
     shows(port, state="unseen", quality="partial", kw=1.0)
+    single("site/status", "offline", qos=1, retain=True, hostname="127.0.0.1", port=port)
+    shows(port, status="offline")  # as by the will of an earlier connection
+    latest[ZONE] = latest[ZONE]._replace(cannot_order="it is dark")
+    publisher.publish()
+    shows(port, status="online", cannot_order="it is dark")
     publisher.close()
     shows(port, status="offline", quality="unread", kw=None)
 

@@ -21,6 +21,7 @@ from fairvolt.operator.log import Json
 from fairvolt.operator.order_list import view_zones
 from fairvolt.operator.ordering import give_all_by_hand
 from fairvolt.operator.signing import signer_for
+from fairvolt.operator.zone_clock import ZoneClock, clock_of
 from fairvolt.operator.zone_view import ZoneView
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import Zone
@@ -34,7 +35,7 @@ _TIMEOUT_S, _MESH_TIMEOUT_S = 10.0, 120.0  # through one box, a zone of 300 take
 
 class Outcome(StrEnum):
     ACKNOWLEDGED = "acknowledged"
-    NOT_EVERYWHERE = "acknowledged, but some devices will not get it"
+    NOT_EVERYWHERE = "acknowledged, but not followed"  # by some that never get it, or by any PV system
     UNCONFIRMED = "unconfirmed"  # it may be in force all the same
     OVERTAKEN = "overtaken"  # the zone has changed since it was planned, so it was not given
     REFUSED = "refused"
@@ -54,6 +55,7 @@ class _Timely(Giving):
         self, fields: Json, zone: Zone, signer: Signer, deadline_s: float, has_news: Callable[[Sequence[Json]], bool]
     ) -> None:
         self._deadline_s, self._has_news, self.is_overtaken = deadline_s, has_news, False
+        self.is_followed = False  # a PV system has said so of this limit
         self._span_s = fields.pop("span_s", None)
         super().__init__(fields, zone, signer)
 
@@ -69,6 +71,9 @@ class _Timely(Giving):
             if self._span_s:
                 start_s = max(self._span_s[0], now_s := time.time())
                 self.fields = {**self.fields, "in_s": start_s - now_s, "for_s": max(self._span_s[1] - start_s, 1)}
+        self.is_followed |= self.is_drafted and any(
+            state.get("cannot_limit") is False for reply in replies for state in reply.get("devices", ())
+        )
         super().take(replies, wall_clock_s)
 
 
@@ -280,17 +285,13 @@ def _listing_in(view: ZoneView, has_agents: bool, began_s: float) -> Listing:
     """A large zone always has dead boxes, so it is sure enough of what most of them hold."""
     error_s = 0 if has_agents else (time.time() - began_s) / 2
     now_s = time.time() - error_s
-    clock_s = now_s if has_agents or view.clock_s is None else view.clock_s
-    return (
-        listing_of(view.held, clock_s)
-        .shifted(now_s - clock_s)
-        ._replace(
-            error_s=error_s,
-            why_partial="" if has_agents and view.heard_share > 0.5 else view.why_partial,
-            is_blind=view.clock_s is None or not view.heard_share,
-            refusal=view.refusal,
-            may_be_undone=view.heard_share < 1,
-        )
+    clock = clock_of(view.timed, now_s if has_agents else None) if view.timed else ZoneClock(now_s, now_s)
+    return listing_of(view.held, clock, now_s)._replace(
+        error_s=error_s,
+        why_partial="" if has_agents and view.heard_share > 0.5 else view.why_partial,
+        is_blind=not view.heard_share,
+        refusal=view.refusal,
+        may_be_undone=view.heard_share < 1,
     )
 
 
@@ -301,7 +302,8 @@ def _outcome_of(giving: _Timely) -> tuple[Outcome, Json]:
     )
     if answer["status"] == "acknowledged":
         detail |= {key: answer[key] for key in _NAMED if answer.get(key)}
-        return Outcome.NOT_EVERYWHERE if "unreached" in detail else Outcome.ACKNOWLEDGED, detail
+        is_idle = "unreached" in detail or ("cannot_limit" in detail and not giving.is_followed)
+        return Outcome.NOT_EVERYWHERE if is_idle else Outcome.ACKNOWLEDGED, detail
     if answer["status"] == "refused":
         return Outcome.OVERTAKEN if giving.is_overtaken else Outcome.REFUSED, detail | {"problem": answer["reason"]}
     return Outcome.UNCONFIRMED, detail | {"problem": answer["reason"]}

@@ -6,8 +6,9 @@ from typing import Any, NamedTuple
 
 from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.orders.order import Order, OrderKind, order_in, orders_in
-from fairvolt.control.orders.superseding import limit_at, precedence
+from fairvolt.control.orders.superseding import precedence
 from fairvolt.keys.signer import name_of, origin_of
+from fairvolt.operator.zone_clock import ZoneClock
 
 
 class Held(NamedTuple):
@@ -62,20 +63,28 @@ class Listing(NamedTuple):
         return {(id_, stage) for id_, last in stages for stage in range(last + 1)}
 
 
-def listing_of(held: Mapping[Key, Fact], clock_s: float) -> Listing:
-    """Its times are still on the zone's clock."""
+def listing_of(held: Mapping[Key, Fact], clock: ZoneClock, now_s: float) -> Listing:
+    """The zone's `clock` was read at `now_s`."""
     orders = sorted(orders_in(held), key=lambda order: (order.dated_s, order.id))
-    facts = {order_in(fact): fact for fact in held.values()}
-    binding = limit_at([order for order in orders if order.kind == OrderKind.LIMIT], clock_s)
-    return Listing(tuple(_held(order, facts[order], order == binding, clock_s) for order in orders), clock_s)
+    facts, binding, current = (
+        {order_in(e): e for e in held.values()},
+        clock.limit_in_force(orders),
+        {*clock.current(orders)},
+    )
 
+    def listed(order: Order) -> Held:
+        given = order.before_its_end() if order.ended else order
+        lag_s = now_s - clock.now_for(given)
+        begins_s, until_s = given.begins_s + lag_s, (given.until_s or math.inf) + lag_s
+        if not given.delay_ticks:  # its date may lie ahead
+            begins_s = min(begins_s, now_s)
+        if not (order.ended or order in current):  # a later one has outlasted it
+            until_s = min(until_s, now_s)
+        terms = order.kind, order.share, order.is_standing, begins_s, until_s, order.ended
+        found = Held(f"{order.id:08x}", name_of(facts[order]), *terms, precedence(given), order == binding)
+        if not (origin := origin_of(facts[order])):
+            return found
+        signed_begins_s = origin.signed_s + given.begins_s - given.given_s
+        return found._replace(author=origin.author, reason=origin.reason, signed_begins_s=signed_begins_s)
 
-def _held(order: Order, fact: Fact, binds: bool, clock_s: float) -> Held:
-    given = order.before_its_end() if order.ended else order
-    begins_s = given.begins_s if given.delay_ticks else min(given.begins_s, clock_s)  # its date may lie ahead
-    terms = order.kind, order.share, order.is_standing, begins_s, given.until_s or math.inf
-    held = Held(f"{order.id:08x}", name_of(fact), *terms, order.ended, precedence(given), binds)
-    if not (origin := origin_of(fact)):
-        return held
-    signed_begins_s = origin.signed_s + given.begins_s - given.given_s
-    return held._replace(author=origin.author, reason=origin.reason, signed_begins_s=signed_begins_s)
+    return Listing(tuple(map(listed, orders)), now_s)

@@ -14,6 +14,7 @@ from fairvolt.gateway.ieee2030_5.steering import Steering
 from fairvolt.gateway.listing import listing_of
 from fairvolt.gateway.ownership import Owner, Source
 from fairvolt.gateway.readings import Quality
+from fairvolt.operator.zone_clock import ZoneClock
 from fairvolt.scenario.order_events import order_id
 from fairvolt.units import TICKS_PER_S
 
@@ -34,6 +35,7 @@ class World:
         )
         self.controls, self.defaults = {1: {}, 2: {}}, {1: (), 2: ()}  # by primacy
         self.held, self.authors, self.gateways, self.given = {}, {}, [], []
+        self.is_half_dead = False  # most boxes are, but enough are left to acknowledge
         self.at_each_step = self.on_order = lambda *_: None
 
     def time(self):
@@ -84,10 +86,13 @@ class World:
                 self._keep(author, order.end(int(self.zone_s)))
 
     def listing(self):
-        listing = listing_of(self.held, self.zone_s).shifted(self.now_s - self.zone_s)
+        listing = listing_of(self.held, ZoneClock(self.zone_s, self.zone_s), self.now_s)
         names = "author", "name", "reason", "signed_begins_s"
         orders = (each._replace(**dict(zip(names, self.authors[each.id], strict=True))) for each in listing.orders)
-        return listing._replace(orders=tuple(orders), why_partial="it is dark" * (self.now_s <= self.dark_until_s))
+        is_dark = self.now_s <= self.dark_until_s
+        return listing._replace(
+            orders=tuple(orders), why_partial="silence" * (is_dark or self.is_half_dead), is_blind=is_dark
+        )
 
     @property
     def share(self):
@@ -104,7 +109,7 @@ class World:
 class Gateway:
     """Its own desk too. `responses` has each one that has become due, with its control."""
 
-    is_through_a_box = False
+    is_through_a_box, client = False, SimpleNamespace(has_agents=True)
 
     def __init__(self, world, name, poll_s=1):
         self.world, self.name, self.poll_s, self.responses = world, name, poll_s, []

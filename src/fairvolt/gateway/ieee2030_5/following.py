@@ -45,6 +45,7 @@ class Follower:
     def __init__(self, zone: str) -> None:
         self._zone = zone
         self._acknowledged = set[_Key]()  # an order that the zone merely lists may be on one disk
+        self._unfollowed = set[_Key]()  # acknowledged, but by devices that cannot keep to them
         self._seen_s: dict[_Key, float] = {}  # first, on the monotonic clock
         self._vouched: dict[_Key, float] = {}  # the `asked_s` of the last schedule that each agreed with
         self._served = set[tuple[Piece | None, float]]()  # the needs that the zone has met before
@@ -53,7 +54,7 @@ class Follower:
         self._is_stuck = False
 
     def decide(self, schedule: Schedule, listing: Listing, owner: Owner, looked_s: float) -> Turn:
-        """The listing is whole, and was complete at `looked_s` on the monotonic clock."""
+        """The listing was complete at `looked_s` on the monotonic clock."""
         listing = listing.shifted(schedule.lead_s)
         now_s, limits = listing.now_s, listing.of_kind(OrderKind.LIMIT)
         wanted, own = schedule.wanted(self._zone, now_s), [*filter(owner.owns, limits)]
@@ -68,7 +69,9 @@ class Follower:
         disputed = [order for order in (*outlasting, *ends, *forgotten) if not self._may_judge(order, schedule)]
         self._disputed = [order for order in disputed if order.is_ended]
         open_ = [need for need in needs if not (need.held and _key(need.held) in self._acknowledged)]
-        barred = [need for need in open_ if not need.held and self._is_barred(need, disputed)]
+        barred = [
+            need for need in open_ if not need.held and (self._is_barred(need, disputed) or _may_lift(need, listing))
+        ]
         to_give = [need for need in open_ if need not in barred]
         to_end = [order for order in outlasting if order not in disputed]
         to_end *= not any(need.begins_s < now_s + SOON_S for need in barred)
@@ -85,14 +88,13 @@ class Follower:
 
         kept = [need for need in needs if need.piece and need not in open_]
         is_threatened = any(now_s < order.begins_s < now_s + SOON_S for order in outlasting)
+        binding = [need for need in kept if need.held and need.held.binds and _key(need.held) not in self._unfollowed]
         agreement = Agreement(
             wanted,
             frozenset(need.piece for need in kept if need.piece),
-            frozenset(
-                need.piece for need in kept if need.piece and need.held and need.held.binds and not is_threatened
-            ),
+            frozenset(need.piece for need in binding if need.piece and not is_threatened),
             overridden,
-            is_clean=not (leftovers or unsaved),
+            is_clean=not (leftovers or unsaved or listing.why_partial),
         )
         edges = [at_s for each in filter(listing.stands, limits) for at_s in (each.begins_s, each.until_s)]
         edges += [at_s for piece in wanted.pieces for at_s in (piece.start_s, piece.end_s)]
@@ -102,17 +104,19 @@ class Follower:
         good_for_s = min((at_s - now_s for at_s in edges if at_s > now_s), default=math.inf)
         return Turn(agreement, orders, is_pressing, is_in_doubt, good_for_s)
 
-    def note(self, order: Json, is_acknowledged: bool, schedule: Schedule) -> None:
+    def note(self, order: Json, is_acknowledged: bool, is_followed: bool, schedule: Schedule) -> None:
         """What has become of one of a turn's orders."""
         keys = [(self._names[id_], True) for id_ in order["ends"]] if "ends" in order else [(order["id"], False)]
         self._vouched |= {key: schedule.asked_s for key in keys if key not in self._seen_s}  # a repeat shows nothing
         self._acknowledged.update(keys * is_acknowledged)
+        self._unfollowed.update(keys * (is_acknowledged and not is_followed))
         self._is_stuck = not is_acknowledged  # a zone that is full refuses orders until some have ended
 
     def _remember(self, own: Sequence[Held], needs: Sequence[Need], schedule: Schedule, looked_s: float) -> None:
         self._names = {order.id: order.name for order in own}
         self._seen_s = {key: self._seen_s.get(key, looked_s) for key in map(_key, own)}
         self._acknowledged &= self._seen_s.keys()
+        self._unfollowed &= self._seen_s.keys()
         self._vouched = {key: at_s for key, at_s in self._vouched.items() if key in self._seen_s}
         self._vouched |= {_key(need.held): schedule.asked_s for need in needs if need.held}
         self._served = {need[:2] for need in needs if need.held or need[:2] in self._served}
@@ -129,6 +133,12 @@ class Follower:
             need[:2] in self._served or (order.share == need.share if order.is_ended else order.share < need.share)
             for order in filter(need.overlaps, disputed)
         )
+
+
+def _may_lift(need: Need, listing: Listing) -> bool:
+    """While silent boxes may hold a person's limit, what takes effect at once must be stricter than what is seen."""
+    share = next((order.share for order in listing.orders if order.binds), 1)
+    return bool(listing.why_partial) and need.begins_s <= listing.now_s and need.share > share
 
 
 def _key(order: Held) -> _Key:

@@ -47,7 +47,8 @@ class Steering:
         """Returns how long the next may wait."""
         listing = self._desk.look(self._zone)
         looked_s, schedule = time.monotonic(), self._schedule()
-        if listing.why_partial:
+        # Hosts that are too few to list their orders are too few to acknowledge one. Boxes may not be.
+        if listing.is_blind or (listing.why_partial and not self._desk.client.has_agents):
             self.agreement = None
             return _RETRY_S
         turn = self._follower.decide(schedule, listing, self._desk.owner(self._source), looked_s)
@@ -57,7 +58,7 @@ class Steering:
             is_acknowledged = outcome in (Outcome.ACKNOWLEDGED, Outcome.NOT_EVERYWHERE)
             if outcome == Outcome.OVERTAKEN:
                 break
-            self._follower.note(order, is_acknowledged, schedule)
+            self._follower.note(order, is_acknowledged, outcome == Outcome.ACKNOWLEDGED, schedule)
             if not is_acknowledged:
                 return _RETRY_S
             latest, now_s = self._schedule(), time.time() + schedule.lead_s
@@ -66,4 +67,5 @@ class Steering:
         self._in_a_row = (self._in_a_row + 1) * bool(turn.orders)
         if turn.orders:
             return _BATCH_S * (self._in_a_row > _MOST_IN_A_ROW)
-        return min(turn.good_for_s - (time.time() - listing.now_s), _LOOK_AGAIN_S)
+        is_waiting = listing.why_partial and not self._desk.is_through_a_box  # where a look costs no airtime
+        return min(turn.good_for_s - (time.time() - listing.now_s), _BATCH_S if is_waiting else _LOOK_AGAIN_S)
