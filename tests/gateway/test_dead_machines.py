@@ -39,7 +39,13 @@ def test_a_machine_that_hangs_is_waited_for_in_one_round_and_one_that_refuses_is
 @pytest.mark.parametrize(("has_agents", "is_mostly_heard"), [(True, True), (True, False), (False, True)])
 def test_a_schedule_is_followed_while_most_boxes_answer(opened, monkeypatch, has_agents, is_mostly_heard):
     view = SimpleNamespace(
-        held={}, timed=[], why_partial="no answer", refusal="", heard_share=0.5 + is_mostly_heard / 10
+        held={},
+        replies=[],
+        clock_s=0,
+        last_clock_s=0,
+        why_partial="no answer",
+        refusal="",
+        heard_share=0.5 + is_mostly_heard / 10,
     )
     monkeypatch.setattr(desk, "view_zones", lambda _, zones, *__: dict.fromkeys(zones, view))
     monkeypatch.setattr(Client, "has_agents", has_agents)

@@ -21,7 +21,7 @@ from fairvolt.operator.log import Json
 from fairvolt.operator.order_list import view_zones
 from fairvolt.operator.ordering import give_all_by_hand
 from fairvolt.operator.signing import signer_for
-from fairvolt.operator.zone_clock import ZoneClock, clock_of
+from fairvolt.operator.zone_clock import clock_of
 from fairvolt.operator.zone_view import ZoneView
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import Zone
@@ -56,8 +56,7 @@ class _Timely(Giving):
     ) -> None:
         self._deadline_s, self._has_news, self.is_overtaken = deadline_s, has_news, False
         self.is_followed = False  # a PV system has said so of this limit
-        self._span_s = fields.pop("span_s", None)
-        super().__init__(fields, zone, signer)
+        super().__init__(fields, zone, signer, period=fields.pop("period", None))
 
     def take(self, replies: Sequence[Json], wall_clock_s: float | None = None) -> None:
         if not self.is_drafted:
@@ -68,9 +67,6 @@ class _Timely(Giving):
                 self.is_overtaken = True
                 self.answer = {"status": "refused", "reason": "the zone's limits have just changed"}
                 return
-            if self._span_s:
-                start_s = max(self._span_s[0], now_s := time.time())
-                self.fields = {**self.fields, "in_s": start_s - now_s, "for_s": max(self._span_s[1] - start_s, 1)}
         self.is_followed |= self.is_drafted and any(
             state.get("cannot_limit") is False for reply in replies for state in reply.get("devices", ())
         )
@@ -285,7 +281,7 @@ def _listing_in(view: ZoneView, has_agents: bool, began_s: float) -> Listing:
     """A large zone always has dead boxes, so it is sure enough of what most of them hold."""
     error_s = 0 if has_agents else (time.time() - began_s) / 2
     now_s = time.time() - error_s
-    clock = clock_of(view.timed, now_s if has_agents else None) if view.timed else ZoneClock(now_s, now_s)
+    clock = clock_of(view, now_s if has_agents else None)
     return listing_of(view.held, clock, now_s)._replace(
         error_s=error_s,
         why_partial="" if has_agents and view.heard_share > 0.5 else view.why_partial,

@@ -6,7 +6,6 @@ from types import SimpleNamespace
 
 from fairvolt.control.orders.byline import Byline, Signed
 from fairvolt.control.orders.order import Order, OrderKind, orders_in, packed
-from fairvolt.control.orders.superseding import limit_at
 from fairvolt.gateway.desk import Outcome
 from fairvolt.gateway.ieee2030_5.responses import Accounts
 from fairvolt.gateway.ieee2030_5.schedule import Control, Program, Schedule, Standing
@@ -96,7 +95,8 @@ class World:
 
     @property
     def share(self):
-        return binding.share if (binding := limit_at(orders_in(self.held), self.zone_s)) else None
+        binding = ZoneClock(self.zone_s, self.zone_s).limit_in_force(orders_in(self.held))
+        return binding.share if binding else None
 
     def _keep(self, author, order):
         self.on_order(author, order)
@@ -168,7 +168,7 @@ class Gateway:
         if fate >= self.losses / 2 and "ends" in fields:
             world.resume(self.name, fields["ends"])
         elif fate >= self.losses / 2:
-            begins_s, until_s = fields.get("span_s", (0, None))
+            begins_s, until_s = fields.get("period", (0, None))
             in_s, reason = max(begins_s - world.now_s, 0), self.owner(source).sealed(fields)["reason"]
             for_s = max(until_s - world.now_s - in_s, 1) if until_s else 0
             world.limit(self.name, fields["id"], fields["share"], in_s, for_s, "standing" in fields, reason)

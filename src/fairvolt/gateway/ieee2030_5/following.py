@@ -13,6 +13,7 @@ from fairvolt.gateway.ieee2030_5.comparing import SAME_S, Need, compare
 from fairvolt.gateway.ieee2030_5.schedule import Piece, Schedule, Wanted
 from fairvolt.gateway.listing import Held, Listing
 from fairvolt.gateway.ownership import Owner
+from fairvolt.operator.limit_drafts import Period
 from fairvolt.operator.log import Json
 from fairvolt.scenario.order_events import MOST_RESUMED
 
@@ -150,7 +151,7 @@ def _giving(need: Need, lead_s: float) -> Json:
     if need.piece is None:
         return fields | {"standing": True}
     times = need.held or need
-    return fields | {"span_s": (times.begins_s - lead_s, times.until_s - lead_s)}
+    return fields | {"period": Period(times.begins_s, times.until_s).later_by(-lead_s)}
 
 
 def _ending(orders: Sequence[Held], owner: Owner) -> list[Json]:
