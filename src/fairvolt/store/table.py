@@ -32,6 +32,9 @@ class Table:
     def get(self, key: Key) -> Item | None:
         return self.shelf(key.shelf).get(key)
 
+    def on_any_shelf(self, kind: int, subject: int) -> Iterator[Item]:
+        return filter(None, (shelf.get(Key(number, kind, subject)) for number, shelf in self._shelves.items()))
+
     def shelf(self, number: int) -> Mapping[Key, Item]:
         return self._shelves.get(number, {})
 

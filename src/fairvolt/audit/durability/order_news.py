@@ -148,8 +148,8 @@ class GivenOrder:
         return self._news.known
 
     def has_begun_for_good(self, tick: int) -> bool:
-        """No resume has come before its start."""
-        return self._news.is_sure and self.begins_at <= min(tick, self._end.tick if self._end else tick)
+        """By that tick, or by the time of its resume."""
+        return self._news.is_sure and self.begins_at <= (self._end.tick if self._end else tick)
 
     def changed_at(self, tick: int) -> int:
         """When it last began or ended."""

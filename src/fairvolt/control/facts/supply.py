@@ -6,6 +6,7 @@ from functools import cache, partial
 
 import numpy as np
 
+from fairvolt.control.facts.as_items import kept_in
 from fairvolt.control.facts.backlog import Backlog
 from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, FactKind
 from fairvolt.control.facts.gossip import Facts
@@ -82,9 +83,8 @@ class Supply:
         if zones := {self._facts.former_homes.get(device, home), note.zone if note else home} - {home}:
             self._facts.hand(device, orders_of(frozenset(zones)))
         if note and note.subjects:
-            keys = (key for key, *_ in store.replica.table if key.kind == FactKind.ORDER)
-            shelves = frozenset(key.shelf for key in keys if key.subject in note.subjects)
-            self._facts.hand(device, Offer(fact for fact in orders_of(shelves).facts if fact.subject in note.subjects))
+            items = (item for each in note.subjects for item in store.replica.table.on_any_shelf(FactKind.ORDER, each))
+            self._facts.hand(device, Offer(kept.fact for kept in map(kept_in, items) if kept))
 
 
 def _orders_of(store: HostStore, zones: frozenset[int]) -> Offer:

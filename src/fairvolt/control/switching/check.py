@@ -214,7 +214,7 @@ class SwitchChecks:
 
     def _judge(self, check: _Check) -> None:
         wires, sides = check.wires, [[each for each in side if each in check.readings] for side in check.sides]
-        if min(map(len, sides)) < QUORUM or wires.moved(self._facts.held_by(check.device)) != check.believed:
+        if min(map(len, sides)) < QUORUM or wires.moved(self._facts.holding(check.device).unsigned) != check.believed:
             return
         gap_pu, overload = check.gap_pu(*sides), max((1 - check.readings[check.device][0]) / _USUAL_SAG_PU, 1)
         if -np.inf < gap_pu <= 0:
@@ -222,7 +222,9 @@ class SwitchChecks:
         if gap_pu > _GAP_PU * overload and not check.has_dissent(*sides):
             check.live_tick = np.inf
             self._conclude(check, check.switch, closed=False)
-            others = wires.could_feed(wires.moved(self._facts.held_by(check.device)), check.switch) - {check.switch}
+            others = wires.could_feed(wires.moved(self._facts.holding(check.device).unsigned), check.switch) - {
+                check.switch
+            }
             if len(others) == 1:
                 self._conclude(check, min(others), closed=True)
         elif check.unfed_tick < np.inf:
@@ -236,13 +238,13 @@ class SwitchChecks:
 
     def _opened_last(self, check: _Check) -> bool:
         """Of those that could feed its dead side. To find that one closed is to overrule the latest report."""
-        held, wires = self._facts.held_by(check.device), check.wires
+        held, wires = self._facts.holding(check.device).unsigned, check.wires
         reports = {name: wires.report(name, False, 0) for name in wires.could_feed(check.believed, check.switch)}
         versions = {name: held[fact.key].version for name, fact in reports.items() if fact and fact.key in held}
         return versions.get(check.switch) == max(versions.values(), default=0)
 
     def _conclude(self, check: _Check, switch: str, closed: bool) -> None:
         """With the least version that wins, so that any later report outranks it."""
-        held, fact = self._facts.held_by(check.device), check.wires.report(switch, closed, 0)
+        held, fact = self._facts.holding(check.device).unsigned, check.wires.report(switch, closed, 0)
         if fact and check.wires.is_closed(check.wires.moved(held), switch) != closed:
             self._facts.give([check.device], self._facts.outranking(check.device, fact))
