@@ -83,6 +83,10 @@ class Holding:
         parts = [own for zones, own in self._checksums.items() if not zones or zone in zones] or [_NO_CHECKSUMS]
         return reduce(lambda one, other: (*map(xor, one, other),), parts)
 
+    def digest_of_orders(self, zone: int) -> int:
+        others = (int.from_bytes(fact.checksum) for fact in self.unsigned.values() if fact.concerns({zone}))
+        return reduce(xor, chain(self.checksums(zone), others))
+
     def changed(self, taken: Collection[Fact], dropped: Collection[Fact]) -> "Holding":
         """Each that is `taken` replaces any with its key."""
         gone = [*dropped, *filter(None, (self.facts.get(fact.key) for fact in taken))]

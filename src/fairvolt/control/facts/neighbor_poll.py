@@ -3,13 +3,10 @@
 import struct
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from functools import reduce
-from operator import xor
 
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.facts.letters import POLL_ANSWER, POLL_QUESTION
 from fairvolt.control.frames import Mail
-from fairvolt.control.orders.order import needs_signature
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICK_S, Array
 
@@ -91,5 +88,4 @@ class NeighborPoll:
         return [] if round_.is_over else [question]
 
     def _digest(self, zone: int) -> int:
-        held = filter(needs_signature, self._facts.held_by(self._device).values())
-        return reduce(xor, (int.from_bytes(fact.checksum) for fact in held if zone in fact.zones), 0)
+        return self._facts.holding(self._device).digest_of_orders(zone)

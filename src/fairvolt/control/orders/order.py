@@ -91,6 +91,11 @@ class Order(NamedTuple):
         return self.given_s + self.delay_ticks / TICKS_PER_S if self.delay_ticks else self.dated_s
 
     @property
+    def id_on_0_4(self) -> int:
+        """That release does not know that a limit's key has its date."""
+        return self.id ^ _salt(self) ^ _salt(self._replace(is_undated=True))
+
+    @property
     def idles(self) -> bool:
         return self.kind in (OrderKind.PAUSE, OrderKind.OPT_OUT)
 
