@@ -23,3 +23,5 @@ def test_a_switchs_state_is_widened_to_its_own_zones_and_to_no_others():
     reports = sorted({fact for name in NAMES for wires in fleet.maps if (fact := wires.report(name, True, 1))})
     assert switch_key(NAMES[0]) == switch_key(NAMES[1]) and {*reports[0].zones}.isdisjoint(reports[1].zones)
     assert [facts.widened(fact._replace(zones=fact.zones[:1])) for fact in reports] == reports
+    far = reports[0]._replace(zones=(90, 91))  # of a map that this host does not have
+    assert facts.widened(far) == far

@@ -145,7 +145,8 @@ def test_devices_in_a_new_zone_keep_the_states_of_switches():
         first.node.take_switch(parse_switch({"switch": switch, "state": state}), IDS)
     first.wait(3)
     renumbered = replace(TABLES.devices, zone=TABLES.devices.zone + 2)
-    second = Running(replace(TABLES, zones=(*TABLES.zones, "C", "D"), devices=renumbered), first)
+    tables = replace(TABLES, zones=(*TABLES.zones, "C", "D"), devices=renumbered)
+    second = Running(tables, first, former_homes(tables, TABLES, ()))
     assert {second.core.following.moved(device) for device in IDS.values()} == {frozenset({"S1", "tie"})}
 
 

@@ -7,7 +7,7 @@ from fairvolt.scenario.events import with_events
 
 @still_broken("only a host that runs through a leap of the clock can note it")
 def test_a_pause_lasts_its_time_through_a_leap_while_all_hosts_are_down():
-    running = Running(with_events(TABLES, [crash(6.5, [*IDS], 2)]))
+    running = Running(with_events(TABLES, [crash(6.5, [*IDS], 45)]))
     assert running.give("pause", id="crew", for_s=50)["status"] == "acknowledged"
     running.wait(1)
     step = running.node.step

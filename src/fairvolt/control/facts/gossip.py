@@ -305,7 +305,8 @@ class Facts:
         candidates = sorted(self._concerned.get(fact.subject, ()))
         if own := next((zones for zones in candidates if fact.concerns({*zones})), ()):
             return own
-        return candidates[0] if candidates and not np.isin(fact.zones, self._digests.zones).any() else ()
+        moved_into = self._digests.zones[np.isin(self._ids, [*self.former_homes])] if candidates else ()
+        return next((zones for zones in candidates if np.isin(zones, moved_into).any()), ())
 
     def _learn(self, row: int, fact: Fact, is_first: bool = False, teller: int | None = None) -> None:
         if not self._keep(row, fact, teller):
