@@ -1,6 +1,7 @@
 """What a stolen host can put in its cell's store about a device's home or a leap in time, and for how long."""
 
 import struct
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -136,6 +137,18 @@ def test_a_replacement_takes_its_devices_homes_from_its_predecessor_and_can_outr
     assert home_noted(node.facts, 2) == (1, ())
     cell.store(THIEF).state(FactKind.HOME.value, 2, 1, bytes(4))
     assert cell.store(THIEF).stated(FactKind.HOME, 2).content == bytes(4)
+
+
+def test_a_leap_in_many_zones_is_checked_and_read_once_by_each_host(monkeypatch):
+    cell, calls = Cell(), Counter()
+    for name in ("is_genuine", "is_void"):
+        usual = getattr(HostNotary, name)
+        monkeypatch.setattr(HostNotary, name, lambda *own, name=name, usual=usual: calls.update([name]) or usual(*own))
+    for zone in range(600):
+        state_leap(cell.store(THIEF), zone, Leap(50, 400))
+    assert cell.leapt() == [400] * 2
+    assert all(node.orders.leaps.of(599) for node, _ in cell.hosts.values())
+    assert max(calls.values()) <= 600 * len(HOSTS)
 
 
 def as_0_4_stored(host, from_tick):

@@ -100,11 +100,19 @@ class HostStore:
 
     def stated(self, kind: int, subject: int) -> Statement | None:
         """By this host."""
-        return next(self._standing([Key(self._host, kind, subject)]), None)
+        return next(self.standing(self._facts_at([Key(self._host, kind, subject)])), None)
 
     def statements(self, kind: int) -> list[Statement]:
         """By any host."""
-        return [*self._standing([item.key for item in self.replica.table if item.key.kind == kind])]
+        return [*self.standing(self._facts_at(item.key for item in self.replica.table if item.key.kind == kind))]
+
+    def standing(self, held: Iterable[Fact]) -> Iterator[Statement]:
+        """Among facts that it holds. Their signatures were checked as they came, from a peer or from its disk."""
+        for each in filter(None, map(statement_in, held)):
+            if not self._notary.is_void(each):
+                yield each
+            elif each.kind == FactKind.HOME:  # all that a replaced host has left of its devices' inherited orders
+                yield each._replace(version=0)
 
     def state(self, kind: int, subject: int, version: int, content: bytes) -> None:
         """Unless it has already, or with a higher version."""
@@ -141,15 +149,6 @@ class HostStore:
             rows = [self._converted.popleft() for _ in range(min(len(self._converted), _ERASURES_PER_STEP))]
             erasures = [row._replace(body=None) for row in rows if not self._is_overwritten(row)]
         return erasures + [row_of(self._host, write) for write in self.replica.take_writes()]
-
-    def _standing(self, keys: Iterable[Key]) -> Iterator[Statement]:
-        """A handover brings rows that no pull has admitted, so each is checked here too."""
-        found = filter(None, map(statement_in, self._facts_at(keys)))
-        for each in filter(self._notary.is_genuine, found):
-            if not self._notary.is_void(each):
-                yield each
-            elif each.kind == FactKind.HOME:  # all that a replaced host has left of its devices' inherited orders
-                yield each._replace(version=0)
 
     def _is_overwritten(self, row: Entry) -> bool:
         return host_of_store(row.holder) is not None and self.replica.table.get(write_in(row).key) is not None

@@ -98,10 +98,13 @@ class Orders:
         self._stale.update(devices)
         self.is_busy |= bool(devices)
 
-    def note_leaps(self, statements: Iterable[Statement]) -> None:
-        if self.leaps.take(statements):
-            self.note_news(self._end_ticks)
-            self._end_ticks, self._timings = {}, self._timings + 1
+    def note_leaps(self, statements: Iterable[Statement], are_all: bool) -> None:
+        if zones := self.leaps.take(statements, are_all):
+            timed = [device for device, ends in self._end_ticks.items() if any(each.zone in zones for each in ends)]
+            self.note_news(timed)
+            for device in timed:
+                del self._end_ticks[device]
+            self._timings += 1
             self.export_limits.time_anew()
 
     def timed_zones(self) -> set[int]:

@@ -6,7 +6,6 @@ journal/bugs/a-leap-cut-orders-short.md
 
 import math
 import struct
-from collections import defaultdict
 from collections.abc import Iterable
 from functools import lru_cache
 from typing import NamedTuple
@@ -51,13 +50,15 @@ class Leaps:
     def __init__(self) -> None:
         self._by_zone: dict[int, frozenset[Leap]] = {}
 
-    def take(self, statements: Iterable[Statement]) -> bool:
-        """Takes all statements that stand. Returns whether they are news."""
-        stated = defaultdict[int, list[Leap]](list)
+    def take(self, statements: Iterable[Statement], are_all: bool) -> set[int]:
+        """Unless those `are_all` that stand, they add to the leaps that it has. Returns the zones with news."""
+        stated = {zone: frozenset[Leap]() for zone in self._by_zone} if are_all else {}
         for each in statements:
-            stated[each.subject] += _leaps_in(each.content)
-        before, self._by_zone = self._by_zone, {zone: frozenset(leaps) for zone, leaps in stated.items()}
-        return self._by_zone != before
+            known = stated.get(each.subject, frozenset() if are_all else self.of(each.subject))
+            stated[each.subject] = known.union(_leaps_in(each.content))
+        changed = {zone for zone, leaps in stated.items() if leaps != self.of(zone)}
+        self._by_zone |= stated
+        return changed
 
     def ticks_since(self, order: Order) -> int:
         return ticks_since(order, self.of(order.zone))
