@@ -21,7 +21,8 @@ KEY, ROWS = bytes(32), {Kind.FRAMES: np.dtype("u1")}
 
 def test_a_port_that_was_given_out_is_kept_for_its_process(monkeypatch):
     (address,) = loopback_addresses(1, 0).hosts
-    monkeypatch.setattr(addresses, "_FREE_PORTS", range(address[1], address[1] + 1))
+    monkeypatch.setattr(addresses, "FREE_PORTS", range(address[1], address[1] + 1))
+    monkeypatch.delenv(addresses.PORTS_VARIABLE)
     with pytest.raises(InputError, match="only 0 free ports"):
         loopback_addresses(1, 0)
     with (
