@@ -12,13 +12,14 @@ from fairvolt.control.orders.byline import Byline, Origin, Signed, parts_of
 from fairvolt.control.orders.order import Order, OrderKind, Sweep, order_in
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.host.order_authors import admit_authors
-from fairvolt.host.order_desk import parse_orders
+from fairvolt.host.order_desk import fact_from_text, parse_orders
 from fairvolt.keys import signer
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import Right
 from fairvolt.keys.scope import Scope
 from fairvolt.keys.signer import Signer, described_byline, is_authorized
 from fairvolt.operator.giving import Giving
+from fairvolt.operator.roster import Roster
 
 OPERATOR = Signer(bytes(range(32)))
 PAUSE = Order(0, 7, OrderKind.PAUSE, 0, NOW_S)
@@ -190,3 +191,13 @@ def test_a_box_that_takes_a_byline_for_a_wrong_signature_is_called_too_old(bench
     giving.take([bench.node.take_orders(parse_orders(giving.message), bench._ids)], NOW_S)
     giving.take([{"status": "refused", "reason": "the order is not signed with this cluster's operator-key"}], NOW_S)
     assert "upgrade it" in giving.answer["reason"]
+
+
+@pytest.mark.parametrize(("may_run_0_3", "is_silent"), [(True, True), (True, False), (False, True)])
+def test_the_operators_pause_has_no_byline_while_a_silent_box_may_be_of_0_3(bench, may_run_0_3, is_silent):
+    giving = Giving({"order": "pause", "id": "crew"}, bench._zone, OPERATOR)
+    giving.roster = Roster(may_run_0_3=may_run_0_3)
+    reply = bench.node.take_orders(parse_orders(giving.message), bench._ids)
+    giving.take([reply, reply, {"status": "retry", "reason": "no answer"} if is_silent else reply], NOW_S)
+    has_byline = parts_of(fact_from_text(*giving.message["signed"])).byline is not None
+    assert has_byline != (may_run_0_3 and is_silent)

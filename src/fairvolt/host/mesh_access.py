@@ -5,11 +5,12 @@ import io
 import itertools
 import json
 import os
+import queue
 import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from functools import partial
 from http import HTTPStatus
@@ -54,6 +55,7 @@ class MeshAccess(Access):
         """`direct` knows the entry boxes by the addresses that these have. `names` has each box's device."""
         self.direct, self.entry_boxes, self.runs_on = direct, entry_boxes, direct.runs_on
         self.revocations, self.token = direct.revocations, direct.token
+        self.silent_entry_boxes: set[Machine] = set()  # at the last call of each
         self._names = {box.number: name for box, name in names.items()}
         self._badges, self._box_at = badges, {box.address: box for box in (*names, *entry_boxes)}
         self._private_key, self._counts = os.urandom(KEY_BYTES), itertools.count()
@@ -110,16 +112,12 @@ class MeshAccess(Access):
             outcomes = hearing.outcomes.copy()
             return awaited <= outcomes.keys() or any(map(is_enough, outcomes.values()))
 
-        with ThreadPoolExecutor(len(self.entry_boxes)) as pool:
-            failures = list(
-                pool.map(
-                    lambda entry_box: hearing.follow(partial(self._poll, entry_box, text), timeout_s, is_over),
-                    self.entry_boxes,
-                )
-            )
+        failures = self._through_entry_boxes(
+            lambda entry_box: hearing.follow(partial(self._poll, entry_box, text), timeout_s, is_over), is_over
+        )
         self._badges.save()
         silence = min(failures, key=lambda failure: (failure[1]["reason"] != SILENT, not failure[0]))
-        return dict.fromkeys(awaited, silence) | hearing.outcomes
+        return dict.fromkeys(awaited, silence) | hearing.end()
 
     def vouchers(self, key: bytes, zone: int, boxes: Collection[int]) -> int | None:
         """The sum of these boxes' vouchers in a round, if all are well. None if a badge is unknown or void."""
@@ -131,6 +129,29 @@ class MeshAccess(Access):
 
     def boxes(self, numbers: Collection[int]) -> list[Machine]:
         return [*{box.number: box for box in self._box_at.values() if box.number in numbers}.values()]
+
+    def _through_entry_boxes(self, follow: Callable[[Machine], Outcome], is_over: Callable[[], bool]) -> list[Outcome]:
+        """All are tried, but none is waited for once another has brought every answer, or if it was silent before."""
+        ends = queue.SimpleQueue[tuple[Machine, Outcome | Exception]]()
+
+        def run(entry_box: Machine) -> None:
+            try:
+                ends.put((entry_box, follow(entry_box)))
+            except Exception as error:
+                ends.put((entry_box, error))
+
+        awaited, outcomes = {*self.entry_boxes} - self.silent_entry_boxes, list[Outcome]()
+        for entry_box in self.entry_boxes:
+            threading.Thread(target=run, args=[entry_box], name="entry box", daemon=True).start()
+        while len(outcomes) < len(self.entry_boxes):
+            entry_box, outcome = ends.get()
+            if isinstance(outcome, Exception):
+                raise outcome
+            outcomes.append(outcome)
+            awaited.discard(entry_box)
+            if is_over() or (not awaited and any(each[1]["reason"] == SILENT for each in outcomes)):
+                break
+        return outcomes
 
     def _ask_queued(self) -> None:
         """Asks one queued call of each box. A call with a secret goes alone, along its box's path."""
@@ -176,7 +197,9 @@ class MeshAccess(Access):
 
     def _poll(self, entry_box: Machine, question: bytes, after: list[int]) -> Outcome:
         message = {"question": base64.b64encode(question).decode(), "after": after}
-        return call(entry_box.address, self.direct, MESH_PATH, message, _ENTRY_BOX_S)
+        outcome = call(entry_box.address, self.direct, MESH_PATH, message, _ENTRY_BOX_S)
+        (self.silent_entry_boxes.discard if outcome[0] else self.silent_entry_boxes.add)(entry_box)
+        return outcome
 
     def _checked(self, question: bytes, box: Machine, receipt: Receipt, texts: Mapping[bytes, bytes]) -> Outcome | None:
         """The outcome, or None unless that box has really given it. Raises KeyError while a text is missing."""
@@ -218,7 +241,13 @@ class _Hearing:
         self._unread: set[Receipt] = set()
         self._tried = defaultdict[int, set[Receipt]](set)
         self._lock, self._began_s = threading.Lock(), time.monotonic()
-        self._news_s = self._began_s
+        self._news_s, self._has_ended = self._began_s, False
+
+    def end(self) -> dict[Machine, Outcome]:
+        """What an entry box brings after this is dropped."""
+        with self._lock:
+            self._has_ended = True
+            return self.outcomes
 
     def follow(self, poll: Callable[[list[int]], Outcome], timeout_s: float, is_over: Callable[[], bool]) -> Outcome:
         """Returns the outcome for any box that has not answered."""
@@ -231,9 +260,9 @@ class _Hearing:
                 return (code, reply) if is_about_token else (0, {"status": "retry", "reason": f"the entry box: {why}"})
             after = reply["after"]
             with self._lock:
-                self._take(reply["hauls"])
+                self._take(() if self._has_ended else reply["hauls"])
             quiet_s = time.monotonic() - max(self._news_s, self._began_s + timeout_s)
-            if is_over() or quiet_s > QUIET_HOPS * min(reply["hop_s"], 1):
+            if self._has_ended or is_over() or quiet_s > QUIET_HOPS * min(reply["hop_s"], 1):
                 return 0, {"status": "retry", "reason": SILENT}
 
     def _take(self, hauls: Sequence[str]) -> None:

@@ -108,7 +108,7 @@ class Client:
                     return [places()[each] for each in keys.neighbors(box) if each in places()]
             return None
 
-        return Roster(self._host_of, neighbors_of, may_run_0_3="rosters" not in self._plan)
+        return Roster(self._host_of, neighbors_of, may_run_0_3="probe_reaches" not in self._plan)  # 0.4.0 added it
 
     @property
     def has_agents(self) -> bool:
@@ -329,9 +329,9 @@ class Client:
     def _understood(self, code: int, answer: Json, may_have_changed: bool) -> Json:
         if code == HTTPStatus.UNAUTHORIZED:
             if "Bearer" in answer["reason"] and self._access.token().badge.scope:
-                reason = "it does not know that personal key; a machine of 0.3.0 knows none"
-                answer = answer | {"reason": reason, "objects": True}
-            return answer | {"status": "retry"} if may_have_changed else answer  # a rotation may have come between
+                answer = answer | {"reason": "it does not know that personal key; a machine of 0.3.0 knows none"}
+            # A rotation may have come between two attempts, so the first may have taken effect.
+            return answer | {"status": "retry", "objects": True} if may_have_changed else answer
         if code != HTTPStatus.TEMPORARY_REDIRECT:
             return answer
         # No refusal: an earlier attempt may have changed the device before it moved.

@@ -49,10 +49,10 @@ class MeshRounds:
         return [self._reply(at) or (_NOT_ASKED if at in named else _NOT_CONCERNED) for at in places]
 
     def sample(self, places: list[int]) -> list[int]:
-        """An entry box among them, which needs no radio, or else a few."""
-        entry_boxes = {entry_box.number for entry_box in self._access.entry_boxes}
+        """The entry boxes among them, which need no radio, or else a few."""
+        entry_boxes = {each.number for each in {*self._access.entry_boxes} - self._access.silent_entry_boxes}
         near = [at for at in places if at in self._boxes and self._boxes[at].number in entry_boxes]
-        return near[:1] or places[:: max(len(places) // _SAMPLE, 1)]
+        return near or places[:: max(len(places) // _SAMPLE, 1)]
 
     def _ask(self, errand: "Errand", asked: list[int], others: list[int], is_sample: bool) -> None:
         def is_enough(outcome: Outcome) -> bool:
