@@ -5,7 +5,7 @@ import threading
 from types import SimpleNamespace
 
 import pytest
-from orders.test_order_facts import Bench
+from orders.test_order_facts import KEY, NOW_S, Bench
 from rigs.grids.switched_grids import two_feeders
 
 from fairvolt.cli import main
@@ -13,9 +13,12 @@ from fairvolt.cluster.prepare import prepare
 from fairvolt.host import directory
 from fairvolt.host.node_faults import Fault
 from fairvolt.host.order_desk import parse_orders, parse_zones
+from fairvolt.keys.machine import Machine
 from fairvolt.keys.signer import is_authorized
 from fairvolt.operator import client, spreading
 from fairvolt.operator.counting import StoreVotes
+from fairvolt.operator.giving import Giving
+from fairvolt.operator.mesh_rounds import MeshRounds
 from fairvolt.operator.patience import Patience
 from fairvolt.wire.zones import Zone, write_zones, zones_of
 
@@ -145,3 +148,29 @@ def test_a_list_of_installed_devices_gives_a_silent_grid_process_up(office, monk
     (asker := client.Client(office.folder)).patience = Patience(0)
     assert {asker.status(f"new{number}")["status"] for number in range(50)} == {"retry"}
     assert len(calls) == 1
+
+
+@pytest.mark.parametrize(("only_watches", "code"), [(False, 3), (True, 0)])
+def test_a_limit_exits_with_3_if_an_engaged_system_cannot_follow_it(office, monkeypatch, only_watches, code):
+    def reply(host, request, of_host=office._reply):
+        answer, flags = of_host(host, request), {"cannot_limit": host == 0, "only_watches": only_watches}
+        return answer | {"devices": [each | flags for each in answer["devices"]]}
+
+    monkeypatch.setattr(office, "_reply", reply)
+    assert office.do("limit", "40%", "--zone", office.zone)[0] == code
+
+
+def test_through_a_box_of_another_zone_the_first_question_brings_the_pause():
+    def ask(calls, *_):
+        asked.extend(each.message for each in calls)
+        return {}
+
+    asked, boxes = [], {at: Machine("agent", at, at, ("127.0.0.1", 1)) for at in range(4)}
+    access = SimpleNamespace(entry_boxes=[boxes[0]], silent_entry_boxes=set(), ask=ask)
+    rounds, giving = (
+        MeshRounds(access, boxes, True, None),
+        Giving({"order": "pause", "id": "a"}, Zone(1, {}, [2, 3]), KEY),
+    )
+    for _ in range(2):
+        giving.take(rounds.replies(giving), NOW_S)
+    assert len(asked) == 2 and all(each["signed"] for each in asked)

@@ -6,9 +6,10 @@ A stored order is in range, and only an end can shorten it. journal/decisions/on
 from collections.abc import Iterator, Sequence
 
 from fairvolt.control.facts.fact import Fact
-from fairvolt.control.orders.bounds import MOST_AHEAD_S, why_out_of_range
+from fairvolt.control.orders.bounds import why_out_of_range
 from fairvolt.control.orders.byline import badge_on, parts_of
 from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, is_understood, order_in, sweep_of
+from fairvolt.control.orders.superseding import MOST_AHEAD_S
 
 ENDED = "the order with that id has ended; a new one needs a new id"
 TAKEN = "a different order has that id"
@@ -38,10 +39,9 @@ def why_too_far_ahead(given: Sequence[Fact], held: Sequence[Fact], now_s: float,
         may_cut_short = is_zones_clock and order.length_ticks and badge_on(fact)  # one that this machine has missed
         if order.ended or order == earlier or not (is_limit or may_cut_short):
             continue
-        # A new order must be dated after the sweep, and a limit after the others, even if the clock has gone back.
-        limits = (each for each in map(order_in, held) if is_limit and each and each.kind == OrderKind.LIMIT)
-        swept_s = sweep_of(order.zone, {fact.key: fact for fact in held}).before_s
-        if order.given_s > max(now_s, swept_s, *(each.given_s for each in limits)) + MOST_AHEAD_S:
+        # A new order must be dated after the sweep, even if the clock has gone back.
+        swept_s = sweep_of(order.zone, {each.key: each for each in held}).before_s
+        if order.given_s > max(now_s, swept_s) + MOST_AHEAD_S + CLOCK_ERROR_S:
             return f"the order is dated {order.given_s - now_s:,.0f} s ahead of this machine's clock"
     return ""
 

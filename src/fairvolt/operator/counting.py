@@ -7,6 +7,7 @@ from fairvolt.store.acknowledgment import Acknowledgment
 from fairvolt.store.quorums import copies
 
 MACHINE = "machine"  # the key under which an asker notes whose reply it is
+UNASKED = "unasked"  # and this one, in what stands for a machine that it has yet to ask
 
 Cell = tuple[int, ...]
 

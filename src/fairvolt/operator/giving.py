@@ -23,7 +23,7 @@ from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.api_server import BODY_LIMIT_BYTES
 from fairvolt.host.order_desk import ENDED, TAKEN, fact_from_text
 from fairvolt.keys.signer import Signer, name_of, origin_of
-from fairvolt.operator.counting import MACHINE, StoreVotes, counted_with_stores
+from fairvolt.operator.counting import MACHINE, UNASKED, StoreVotes, counted_with_stores
 from fairvolt.operator.drafting import Draft, NoneFound, NotFound, Refused
 from fairvolt.operator.limit_drafts import Period, is_repeat
 from fairvolt.operator.log import Json
@@ -36,6 +36,7 @@ from fairvolt.wire.zones import Zone
 
 _OUTVOTING = 3  # clocks, of which one may be wrong
 _ROOM_FOR_ORDERS = BODY_LIMIT_BYTES - 500  # in one request, beside the name of a device
+_NOBODY = "no controller of the zone answers"
 SUPERSEDED = "a later limit has taken its place"
 _OBEYED_BY_0_3 = ("pause", "band", "reserve", "opt_out")
 _UNSIGNED_TO_0_3 = "the order is not signed with this cluster's operator-key"
@@ -66,7 +67,7 @@ class Giving:
         self.orders: list[Order] = []  # as signed, once a host has said what the zone holds
         self.clock = ZoneClock(0.0, 0.0)  # by the last round
         self.is_elsewhere = False  # the zone has none of the orders that a resume names
-        self.answer: Json = {"status": "retry", "reason": "no controller of the zone answers"}
+        self.answer: Json = {"status": "retry", "reason": _NOBODY}
         self._signed: list[str] = []
         self._unsent: list[str] = []  # they wait until those before them are acknowledged
         self._machines = 0  # that may have part of the zone; a silent one of another zone is not asked again
@@ -112,8 +113,10 @@ class Giving:
             if self.orders:
                 self._require_unbeaten()
                 self.answer = self._counted() | ({"problem": view.objection} if view.objection else {})
-            elif view.timed or (view.has_stores and self._needs_no_clock):
+            elif view.timed or (self.needs_no_word and (view.has_stores or any(UNASKED in each for each in replies))):
                 self._unsent = [self._sign(fact).encode().hex() for fact in self._drafted(wall_clock_s)]
+            elif view.replies and view.why_partial:
+                self.answer = {"status": "retry", "reason": f"{_NOBODY}: {view.why_partial}"}
             if self._unsent and (not self._signed or self.answer["status"] == "acknowledged"):
                 sizes = accumulate(len(text) + len('"", ') for text in self._unsent[:MOST_RESUMED])
                 count = sum(size <= _ROOM_FOR_ORDERS for size in sizes) or 1
@@ -130,8 +133,8 @@ class Giving:
         return self._view.held
 
     @property
-    def _needs_no_clock(self) -> bool:
-        """So hosts that have no measurements can store it, and obey it before they command again."""
+    def needs_no_word(self) -> bool:
+        """It can be signed with no clock and no list of orders, so hosts with no measurements can store it too."""
         return self.fields["order"] == "pause" and not self.fields.keys() & {"for_s", "via"}
 
     def _sign(self, fact: Fact) -> Fact:
@@ -261,6 +264,7 @@ class Giving:
             answer |= {key: flagged(key) for key in ("ramping_down", "winding_down")}
         if self.fields["order"] == "limit":
             answer["cannot_limit"] = flagged("cannot_limit")
+            answer |= {"only_watch": watching} if (watching := flagged("only_watches")) else {}
         if "for_s" in self.fields or "in_s" in self.fields:
             wrong = (reply for reply in replies if reply.get("devices") and not self._is_on_time(reply))
             answer["wrong_clock"] = [name for reply in wrong for each in reply["devices"] for name in _names_in(each)]

@@ -36,7 +36,6 @@ _UNITS_S |= {"d": 86_400, "day": 86_400}
 _OPTIONS = {"for_s": "--for, in seconds", "band_pu": "the band", "soc": "the charge"}
 _OPTIONS |= {"share": "the limit", "in_s": "the start, in seconds from now"}
 _MOST_NAMED = 20
-_UNBOUND = "unreached", "cannot_limit"  # an order that is acknowledged does not bind these
 _LISTS = {
     "not_yet": "Not yet",
     "no_answer": "No answer, so they may lack it until they hear a machine that has it",
@@ -105,8 +104,13 @@ def order(args: argparse.Namespace, kind: str, period: "Period | None" = None, *
         for name, answer in _that_matter(givings, give_all_by_hand(client, givings, args.timeout), args.all_zones):
             lines = [json.dumps({"zone": name, **answer})] if args.json else answer_lines(name, fields, answer, again)
             print("\n  ".join(map(harmless, lines)), flush=True)
-            code = max(code, EXIT_CODES.get(answer["status"], EXIT_CODES["retry"] * any(map(answer.get, _UNBOUND))))
+            code = max(code, EXIT_CODES.get(answer["status"], EXIT_CODES["retry"] * _leaves_some_out(answer)))
     return code_of_whole(client.why_outdated, code)
+
+
+def _leaves_some_out(answer: Json) -> bool:
+    """Whether an acknowledged order does not bind some device. Nobody expects that of a box that only watches."""
+    return bool(answer.get("unreached") or {*answer.get("cannot_limit", ())}.difference(answer.get("only_watch", ())))
 
 
 def _that_matter(givings: "list[Giving]", answers: Iterable[Json], is_to_all: bool) -> Iterator[tuple[str, Json]]:

@@ -39,6 +39,10 @@ class Errand(Protocol):
     def is_drafted(self) -> bool: ...
 
     @property
+    def needs_no_word(self) -> bool:
+        """Whether it may even be drafted before any machine is asked."""
+
+    @property
     def votes(self) -> StoreVotes: ...
 
     @property

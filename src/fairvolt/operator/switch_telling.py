@@ -9,7 +9,7 @@ from fairvolt.wire.zones import Zone
 
 
 class SwitchTelling:
-    path, is_urgent = SWITCHES_PATH, False
+    path, is_urgent, needs_no_word = SWITCHES_PATH, False, False
 
     def __init__(self, switch: str, state: str, via: str | None, zones: Iterable[Zone]) -> None:
         self._state, self._zone_hosts = state, {zone.number: zone.hosts for zone in zones}

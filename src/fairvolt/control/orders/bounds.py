@@ -7,7 +7,6 @@ from fairvolt.control.orders.order import Order, OrderKind, packed
 from fairvolt.units import TICKS_PER_S
 
 LONGEST_S = 366 * 86_400  # of a length, and of a delay
-MOST_AHEAD_S = 60.0  # of a date, before the zone's clocks
 
 _WHOLE = packed(1)
 _WIDEST_BAND_PU, _NARROWEST_BAND_PU = (0.5, 1.5), (0.98, 1.02)
