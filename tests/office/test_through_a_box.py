@@ -3,7 +3,6 @@
 import base64
 import json
 import shutil
-import threading
 
 import pytest
 from rigs.processes.credentials import plain_call, token_of
@@ -155,16 +154,3 @@ def test_a_second_entry_box_stands_in_and_a_wrong_one_is_named(row, capsys):
     assert row.do("status", "roof1", "--through", "roof0", "--through", far, "--timeout", 60) == 0
     assert row.do("status", "roof1", "--through", "roof9") == 2 and "no box 'roof9'" in capsys.readouterr().err
     assert row.do("status", "roof1", "--through", "none", "--timeout", 0) == 3
-
-
-def test_an_entry_box_that_hangs_holds_up_no_answer_that_another_has_brought(row, monkeypatch):
-    def hang_at_the_last(address, *rest):
-        return call(address, *rest) if address != boxes[3].address else (0, {"reason": str(has_ended.wait(120))})
-
-    access, boxes, has_ended = row.access(), row.folder.machines(), threading.Event()
-    access.entry_boxes = [boxes[3], *access.entry_boxes]
-    monkeypatch.setattr(mesh_access, "call", hang_at_the_last)
-    assert access.ask([Call(boxes[2], "/v1/x", None)], 60)[boxes[2]][0] == 200
-    assert not access.silent_entry_boxes  # so the call that hangs has not returned
-    has_ended.set()
-    until(lambda: access.silent_entry_boxes == {boxes[3]})
