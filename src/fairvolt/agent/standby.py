@@ -16,6 +16,7 @@ from fairvolt.agent.controls import NotKept
 from fairvolt.agent.fitness import NO_MOST_VARS, objections
 from fairvolt.agent.inverter import is_same_cap
 from fairvolt.agent.kept_limit import LEAP_S
+from fairvolt.agent.limit_cap import LimitCap
 from fairvolt.agent.percentages import var_whole
 from fairvolt.agent.points import LIMIT_CONTROL, UNUSED, Point
 from fairvolt.agent.registers import InverterError, Refused
@@ -27,6 +28,7 @@ from fairvolt.agent.volt_var import Curves, differing
 from fairvolt.logs import log
 
 SPARE_WRITES, WRITE_EVERY_S = 24, 3600.0  # so at most 9,000 a year
+LIMITS_WRITES = SPARE_WRITES // 2  # once so many are spent, the rest are kept for derates and pauses
 
 _LOOK_EVERY_S = 60.0  # at the curve; the caps are read at each poll
 _SOON_S = 10.0
@@ -65,6 +67,7 @@ class Standby:
         """It is not engaged with the unit that shows."""
         self.problem, self.holds_off, self._curve_is_back = "", False, False
         self.level_kw: float | None = None  # for the record to keep
+        self.limit = LimitCap()
         self._allowed: Allowed | None = None
         self._curve_agrees: Allowed | None = None
         self._is_yet_to_come_off = self._shows_own_curve = False
@@ -117,6 +120,10 @@ class Standby:
     def can_cap(self) -> bool:
         """Its caps would hold a new derate."""
         return self._state.now.has_caps and self._has_spare_write
+
+    @property
+    def can_cap_a_limit(self) -> bool:
+        return self._holds_derates and self._spent_writes < LIMITS_WRITES and not self.problem
 
     def describe(self) -> str:
         state = self._state.now
@@ -228,8 +235,9 @@ class Standby:
             return False
         self._orders_noted, state = None, self._state
         level_kw = state.now.level_kw if self.level_kw is None else self.level_kw
-        if (state.now.order_mark, state.now.level_kw) != (allowed.order_mark, level_kw):
-            self._orders_noted = state.save_in_background(order_mark=allowed.order_mark, level_kw=level_kw)
+        news = {"order_mark": allowed.order_mark, "lasting_share": allowed.lasting_share, "level_kw": level_kw}
+        if any(getattr(state.now, name) != value for name, value in news.items()):
+            self._orders_noted = state.save_in_background(**news)
         return self._orders_noted is None
 
     def _note_rest(self, unit: Unit) -> None:
@@ -265,16 +273,24 @@ class Standby:
         caps, shown, now_s = unit.caps, unit.inverter.stated, time.monotonic()
         is_bound = allowed.enrolled and not is_off_grid
         if unit.inverter.zeroed & self._state.now.lasting.keys():
+            self.limit.forget()
             return self._cap_changes_beside_a_zero(unit, is_bound)
         if not (caps.points and self._state.now.lasting.keys() >= set(caps.points)):
+            self.limit.forget()
             return []
         installers = caps.installers()
-        wanted = caps.for_rating(allowed.scale) if is_bound else installers
+        wanted = rated = caps.for_rating(allowed.scale) if is_bound else installers
+        if is_bound and not caps.are_rates:
+            is_ready = not self.problem and self._state.now.lasting_share == allowed.lasting_share
+            wanted = self.limit.applied_to(rated, unit, allowed, self._spent_writes < LIMITS_WRITES, is_ready)
+        else:
+            self.limit.forget()
         wanted = {point: value for point, value in wanted.items() if not is_same_cap(value, shown[point])}
         if wanted and (self._capped_scale < math.inf or self._caps_due_s == -math.inf):
             self._caps_due_s = now_s + _SOON_S
-        self._capped_scale = math.inf if wanted or not is_bound else allowed.scale
-        are_too_high = any(value < shown[point] for point, value in wanted.items())
+        are_too_high = any(cap < shown[point] and not is_same_cap(cap, shown[point]) for point, cap in rated.items())
+        hold_rating = not wanted or (allowed.cap_share < 1 and not are_too_high)
+        self._capped_scale = allowed.scale if is_bound and hold_rating else math.inf
         is_stuck = bool(self.problem) or not self._has_spare_write
         self._caps_fall_short = (are_too_high and is_stuck) or not allowed.enrolled
         needed = wanted

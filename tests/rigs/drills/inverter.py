@@ -46,6 +46,9 @@ class Driver:
     def first_written(self):
         return self._first_written if self._clock() < self._held_until_s else (0, 0, 0.0)
 
+    def keeps_to(self, share):
+        return True
+
     def ask_for_probe(self, alone):
         self.refusal, self.release_wanted, self.probe_wanted = "", False, True
 

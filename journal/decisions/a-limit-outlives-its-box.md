@@ -1,0 +1,33 @@
+# A limit outlives its box
+
+**Problem.** A box held an export limit only by a command with a revert timer. So a dead box's roof gave all that it could. And since such a command may lift the home's own export limit, a box by default followed no limit but 0.
+
+| option | verdict |
+|---|---|
+| Every limit in `WMax` | One every 5 minutes is 105,000 writes to flash a year. And a box that dies would leave a limit of 5 minutes in force for good |
+| The reversion value of model 704 | Not built. Model 123 has none, and it is the same control that may lift the home's own limit |
+| The standing limit in `WMax`, whatever else is in force | A utility's standing limit is its lowest. Every higher one would be ignored |
+| **`WMax` holds the limit that has no end, or a higher one while that is in force** | Taken |
+
+`WMax` is a setting, so it lifts nothing. `VAMax` stays, and no percentage of vars counts from `WMax`, so the agent's vars are as before.
+
+- **Wear.** Limits may spend 12 of the 24 spare writes. After that a `WMax` that is too low goes back to the rating's, and commands alone hold the limit, as before. Sharing all 24 would have let a stream of limits take the caps from derates.
+- **The ramp.** A command ramps the output down first, and then `WMax` is written. By default that command begins only below what the roof gives by itself, and only once the witnesses have stored the limit, so it lasts seconds. A rise cannot be ramped by default, as for a derate.
+- **A lost disk.** The record keeps the share of the limits that have no end, which rarely changes. A start keeps to that until its neighbors have told their orders. Otherwise each lost disk would lift the limit for seconds, at two writes. The share in force is not kept, since that would be a write to the witnesses every 5 minutes.
+
+## Measured
+
+Four real boxes with default settings, two of them engaged, on a mock of each series. The sun gave 5,400 W.
+
+| step | output of each, W |
+|---|---|
+| a standing limit of 30% | 1,800 |
+| 60% for 15 s, and after it | 3,600 and 1,800 |
+| one box killed, 12 s later | 1,800 |
+| started on an empty disk | 1,800, with no write of `WMax` |
+| resumed | 5,400 |
+
+## Left open
+
+A roof without stored power limits, and a limit that has an end and is below the stored one, are still held by commands alone. By default they are not held at all, and the answer names the roof.
+Simulated inverters store no limit, so a dead controller's roof is free there.
