@@ -63,6 +63,7 @@ class Street:
         if links:
             self.neighbors = [[n for n in self.devices if (d, n) in links or (n, d) in links] for d in self.devices]
         self.witnesses = {}  # by device, where they are only some of its neighbors
+        self.old_lists = set()  # the devices for which 0.4.0 chose those
         self.inverters = [Inverter(KVA, KW) for _ in self.devices]
         self.disks = [VirtualDisk() for _ in self.devices]
         self.acknowledged = [Standing() for _ in self.devices]
@@ -87,6 +88,7 @@ class Street:
         node = AgentNode(self._settings(device), Slam, self.disks[device], state, driver, inherited, nonce)
         if device in self.witnesses:
             node.registry.planned = frozenset(self.neighbors[device])
+            node.registry.has_old_list = device in self.old_lists
         box = self.serving[device] = Box(device, node, driver, max(self._epochs[device]))
         self.boxes.append(box)
         return box

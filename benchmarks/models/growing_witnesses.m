@@ -11,6 +11,8 @@ const
   RECORD_NAMES_THEM: 1;  -- with 0 an old image polls too few; and without those, newcomers outvote the only holder
   STORES_ON_ALL: 1;  -- with 0, the witness that an old image asks may never have got the longer list
   WRITES_TWICE: 1;  -- with 0, a longer list that was cut short hides what the shorter one has stored since
+  UPGRADED: 0;  -- with 1 it begins on a record of 0.4.0, which names no witnesses, and on that release's list
+  TRUSTS_ANY_LIST: 0;  -- with 1, such a record counts as naming those of any start, and newcomers outvote its holders
 
 type
   neighbor: scalarset(NEIGHBORS);
@@ -18,7 +20,7 @@ type
   epoch: 0 .. EPOCHS;
   version: 0 .. 4 * EPOCHS + 3;  -- of each epoch: the claim, the adoption, the adoption once more, and a cut
   list: array [neighbor] of boolean;
-  disk: record is_blank: boolean; witnesses: list; newest: version; claimed: epoch; end;
+  disk: record is_blank, has_old_list: boolean; witnesses: list; newest: version; claimed: epoch; end;
 
 var
   own, image: disk;
@@ -26,7 +28,7 @@ var
   granted: array [neighbor] of epoch;
   has_caught_up, answers, ever: list;
   adoptions: array [epoch] of record is_made, has_cut, is_growing: boolean; witnesses: list; end;
-  stage: enum { down, listing, polling, storing, current };
+  stage: enum { released, down, listing, polling, storing, current };
   is_acknowledged, has_lost_a_witness: boolean;
 
 function size(some: list): count;
@@ -74,9 +76,22 @@ startstate begin
   clear own; own.is_blank := true; image := own;
   clear held; clear granted; clear has_caught_up; clear answers; clear ever; clear adoptions;
   stage := down; is_acknowledged := false; has_lost_a_witness := false;
+  if UPGRADED = 1 then
+    stage := released; own.is_blank := false; own.has_old_list := true; own.claimed := 1; own.newest := 5;
+    adoptions[1].is_made := true;
+  end;
 end;
 
-rule "the box dies" stage != down & size(own.witnesses) >= FEWEST ==> begin stage := down; clear answers; end;
+ruleset w: neighbor do
+  rule "0.4.0 has a witness" stage = released ==> begin own.witnesses[w] := true; ever[w] := true; end;
+  rule "0.4.0 stores" stage = released ==> begin held[w] := own.newest; granted[w] := 1; end;
+end;
+rule "0.4.0 cuts" stage = released ==> begin own.newest := 7; end;
+rule "it is upgraded" stage = released & size(own.witnesses) >= FEWEST & copies() >= majority() ==> begin
+  stage := down; is_acknowledged := own.newest = 7;
+end;
+
+rule "the box dies" stage != down & stage != released & size(own.witnesses) >= FEWEST ==> begin stage := down; clear answers; end;
 rule "an image is taken" stage = down & OLD_IMAGES = 1 ==> begin image := own; end;
 rule "it is put back" stage = down ==> begin own := image; end;
 rule "its disk is lost" stage = down ==> begin clear own; own.is_blank := true; end;
@@ -90,7 +105,7 @@ rule "it polls" stage = listing & size(own.witnesses) >= FEWEST ==> begin stage 
 
 ruleset w: neighbor do
   rule "it takes a neighbor as a witness" stage = listing & !own.witnesses[w] ==> begin
-    own.witnesses[w] := true; ever[w] := true;
+    own.witnesses[w] := true; ever[w] := true; own.has_old_list := false;
   end;
   rule "a witness answers" stage = polling & own.witnesses[w] ==> begin answers[w] := true; end;
   rule "a neighbor stores" stage = storing | stage = current ==> begin
@@ -118,12 +133,14 @@ begin
   lacks_some := exists w: neighbor do adoptions[found / 4].witnesses[w] & !own.witnesses[w] end;
   grows := RECORD_NAMES_THEM = 1 & (found = 0 | (is_growing(found) & WRITES_TWICE = 1)
     | size(adoptions[found / 4].witnesses) < size(own.witnesses));
+  if UPGRADED = 1 & found / 4 = 1 then grows := !own.has_old_list & TRUSTS_ANY_LIST = 0; end;
   stage := down;
   if highest < EPOCHS then
     own.claimed := highest + 1;
     for w: neighbor do if answers[w] then granted[w] := own.claimed; end; end;
     if RECORD_NAMES_THEM = 1 & lacks_some then
       for w: neighbor do own.witnesses[w] := own.witnesses[w] | adoptions[found / 4].witnesses[w]; end;
+      own.has_old_list := false;
     elsif !grows | size(answers) = size(own.witnesses) then
       assert has_cut(found) | !is_acknowledged "an acknowledged cut is lost";
       adoptions[own.claimed].has_cut := has_cut(found);
@@ -134,8 +151,8 @@ begin
       adoptions[own.claimed].is_made := true;
       own.newest := 4 * own.claimed + 1;
       stage := storing;
-    elsif found > 0 & gives_up then
-      own.witnesses := adoptions[found / 4].witnesses;
+    elsif found / 4 > UPGRADED & gives_up then
+      own.witnesses := adoptions[found / 4].witnesses; own.has_old_list := false;
     end;
   end;
   clear answers;

@@ -53,6 +53,20 @@ A box with any witness no longer listens for 10 s at each start, and no longer g
 
 **Left open.** An image from when the box was alone looks just like a box that still is. Nothing can tell them apart while its neighbors are silent. And a named witness that the box's file does not list counts as taken out.
 
+## After an upgrade
+
+A record of 0.4.0 names no witnesses. So the first start after the upgrade counted as a growth, and [needed every witness](../bugs/an-upgraded-box-needed-every-witness.md).
+Such a record now counts as naming the list that 0.4.0 wrote, if the start has just that list. A list that this release writes says so. The model has this as `UPGRADED`.
+
+| neighbors, epochs | | states | result |
+|---|---|---|---|
+| 3, 3 | | 5,925,349 | holds |
+| 3, 3 | two witnesses at least, and one loses its disk too | 3,223,118 | holds |
+| 4, 2 | | 3,136,825 | holds |
+| 4, 2 | it counts as naming the list of any start | | fails |
+
+An image from before 0.4.0 last took a witness is not in the model, and is no safer than it was in that release.
+
 ## What a new box must know
 
 Orders and revocations reached a box by radio alone, and a new one [may have no neighbor yet](../bugs/a-new-box-knew-no-orders.md).

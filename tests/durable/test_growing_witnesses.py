@@ -92,6 +92,21 @@ def test_beside_a_dead_witness_it_goes_on_with_those_that_it_had(disk):
     street.ask(0, "capacity", scale=0.5)
 
 
+@pytest.mark.parametrize("is_old", [True, False])
+def test_a_record_that_names_no_witnesses_counts_as_naming_those_that_its_release_chose(is_old):
+    street = Street(6, links=[(0, each) for each in range(1, 6)])
+    street.settle()
+    street.ask(0, "capacity", scale=0.5)
+    street.run(10)
+    street.kill(5)
+    street.old_lists = {0} if is_old else set()
+    start_on(street, [1, 2, 3, 4, 5])
+    never_wrong(street, 30)
+    assert bool(street.is_as_acknowledged(0)) == is_old  # any other list may have newcomers, which lack the cut
+    if is_old:
+        street.ask(0, "capacity", scale=0.5)
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_no_cut_is_lost_while_starts_are_cut_short_and_images_come_back(seed):
     dice, street, listed = random.Random(seed), begun_with([1], seed=seed), [1]

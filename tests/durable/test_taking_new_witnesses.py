@@ -70,3 +70,16 @@ def test_it_goes_on_while_its_witness_is_down_and_calls_it_sparingly(street, dow
     assert not street.starts_again_within(600) and street.calls < 600 / 3
     street.switch_on(OLD)
     assert street.starts_again_within(45)
+
+
+@pytest.mark.parametrize(("copied", "is_old"), [(None, True), ([OLD], True), ([OLD, NEW], False)])
+def test_only_the_very_list_that_the_last_release_wrote_is_an_old_one(street, tmp_path, copied, is_old):
+    def started():
+        planned = Planned([Neighbor(number, ("127.0.0.1", number)) for number in (OLD, NEW)])
+        return witnessing.Witnessing(planned, tmp_path, tmp_path / "box.toml", None, is_sure=True)
+
+    if copied:
+        (tmp_path / f"box-{witnessing.FILE_NAME}").write_text(json.dumps({"format": 1, "witnesses": copied}))
+    assert started().has_old_list == is_old
+    street.switch_on(NEW)
+    assert street.starts_again_within(5) and not started().has_old_list

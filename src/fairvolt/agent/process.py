@@ -104,6 +104,7 @@ class AgentProcess:
             self._node = AgentNode(settings, rule, disk, state, self._driver, inherited, secrets.randbits(32))
             self._node.registry.is_held = self._witnessing.is_listening
             self._node.registry.planned = self._witnessing.planned
+            self._node.registry.has_old_list = self._witnessing.has_old_list
             admit_authors(self._node.core, keyring)
             self._revocations = RevocationFacts(self._node.core, keyring)
             self._link = self._new_link(rule, held)

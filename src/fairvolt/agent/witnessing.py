@@ -12,7 +12,7 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from fairvolt.agent.controller import AgentNode
 from fairvolt.agent.settings import AgentSettings
@@ -22,6 +22,7 @@ from fairvolt.saving import read_whole, write_whole
 from fairvolt.wire.addresses import Address
 
 FORMAT, FILE_NAME = 1, "witnesses.json"
+_IS_NEW = "record_names_them"  # which 0.4.0 did not write
 
 _LISTENING_S = 10.0  # after a start with no witness, for neighbors that an old disk does not know of
 _ANSWERING_S = 2.0  # for its answer to reach the office, before it starts again
@@ -45,9 +46,10 @@ class Witnessing:
         """It `is_sure` of the stored ones if this process has just run on them."""
         self._path, self._keyring, self._planned = data / FILE_NAME, keyring, {id_ for id_, _ in planned.neighbors}
         self._copy_path = file and file.with_name(f"{file.stem}-{FILE_NAME}")  # so that either may be old
-        self._stored = _stored(self._path)
-        if self._stored is not None and self._copy_path:
-            self._stored |= _stored(self._copy_path) or set()
+        found = _stored(self._path)
+        copy = _stored(self._copy_path) if found and self._copy_path else None
+        self._stored = found.witnesses.union(copy.witnesses if copy else ()) if found else None
+        self.has_old_list = bool(found and found.is_old and found.witnesses == self._stored)
         self._own = self._planned if self._stored is None else self._planned & self._stored
         self.settings = replace(planned, neighbors=[each for each in planned.neighbors if each.id in self._own])
         self.absent = {id_: address for id_, address in planned.neighbors if id_ not in self._own}
@@ -111,7 +113,7 @@ class Witnessing:
     def _store(self, witnesses: set[int]) -> bool:
         if time.monotonic() < self._failed_s + _AFTER_FAILURE_S:
             return False
-        content = json.dumps({"format": FORMAT, "witnesses": sorted(witnesses)}).encode()
+        content = json.dumps({"format": FORMAT, "witnesses": sorted(witnesses), _IS_NEW: True}).encode()
         with suppress(OSError):  # its settings may be on a disk that it cannot write to
             if self._copy_path:
                 write_whole(self._copy_path, content)
@@ -125,13 +127,18 @@ class Witnessing:
         return True
 
 
-def _stored(path: Path) -> set[int] | None:
+class _List(NamedTuple):
+    witnesses: set[int]
+    is_old: bool
+
+
+def _stored(path: Path) -> _List | None:
     """None if it was never told. All that are planned are then its witnesses, which is always safe."""
     try:
         if not (content := read_whole(path)):
             return None
         if (fields := json.loads(content))["format"] == FORMAT:
-            return {*map(int, fields["witnesses"])}
+            return _List({*map(int, fields["witnesses"])}, _IS_NEW not in fields)
     except (ValueError, TypeError, KeyError, OverflowError):
         pass
     log("damaged_state", level="error", file=str(path), problem="it holds no list of witnesses")

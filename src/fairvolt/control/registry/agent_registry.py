@@ -37,7 +37,8 @@ class AgentRegistry(Registry):
         self.most_scale: float | None = None  # until the inverter has told its nameplate
         self.barred_scales = BarredScales()
         self.is_held = False  # its witnesses may be too few, so it claims nothing yet
-        self.planned: frozenset[int] | None = None  # as `Recovery` takes it
+        self.planned: frozenset[int] | None = None  # these two as `Recovery` takes them
+        self.has_old_list = False
         self.holds_inverter = False  # its command is in force, so no replacement can have acknowledged a change
         self.replicas = self._store = WitnessStore(self._answer_as_holder, nonce)
         self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
@@ -67,6 +68,7 @@ class AgentRegistry(Registry):
             *own,
             self._forget_copy_on,
             self.planned,
+            self.has_old_list,
         )
 
     @property

@@ -69,8 +69,13 @@ class Recovery:
         nonce: int,
         forget_copy_on: Callable[[int], None],
         planned: frozenset[int] | None = None,
+        has_old_list: bool = False,
     ) -> None:
-        """`planned` are all the neighbors that its file lists, if its witnesses were chosen among them."""
+        """`planned` are all the neighbors that its file lists, if its witnesses were chosen among them.
+
+        It `has_old_list` if 0.4.0 chose them, whose records name no witnesses.
+        """
+        self._has_old_list = has_old_list
         self.other_witnesses: frozenset[int] | None = None  # with which it must start again
         self._planned, self._has_heard_all = planned, False
         self._needs_all_since: int | None = None
@@ -233,6 +238,8 @@ class Recovery:
 
     def _go_on_from(self, tick: int, found: DeviceRecord) -> None:
         ids, listed = self._witnesses.ids, found.engagement.witnesses if found.engagement else None
+        if not listed and self._has_old_list and found.version:
+            listed = WitnessList(ids, is_growing=False)
         self._named = listed.ids & (ids if self._planned is None else self._planned) if listed else None
         has_a_list = bool(listed) or self._planned is not None
         grows = has_a_list and (self._named != ids or _is_growing(found))
