@@ -92,6 +92,16 @@ def test_a_spill_is_needless_only_if_every_bus_would_be_a_meters_error_inside(er
     assert broken(audit(sunny(2.045 - without_pu, meter_error_pu=error_pu), ratio=spill), "harm") == rules
 
 
+@pytest.mark.parametrize(("row", "rules"), [(0, {"needless curtailment"}), (3, set())])
+def test_a_meters_error_counts_only_for_the_buses_that_it_reads(row, rules):
+    """Without the spill the far end is 0.005 pu inside the band, and the first device's bus over 0.01 pu."""
+    wires = {"r_ohm": 1.0, "x_ohm": 0.1}
+    without_pu = play(sunny(1.0, wires=wires), ratio=steps((0, [0, -1, 0, -1]))).v_pu[-1].max()
+    line = sunny(2.045 - without_pu, wires=wires)
+    line = replace(line, devices=replace(line.devices, meter_error_pu=0.01 * (np.arange(4) == row)))
+    assert broken(audit(line, ratio=steps((0, [0, -1.3, 0, -1.3]))), "harm") == rules
+
+
 def test_a_meters_error_is_no_fault_and_excuses_nobody():
     fault = [{"at_s": 1, "kind": "sensor", "devices": ["d0"], "fault": "bias", "pu": 1e-5}]
     block = play(

@@ -7,7 +7,9 @@ import pytest
 from rigs.audits.runs import EVERY_BUS, EVERY_DEVICE, audit, broken, doctored, feeder, judge, load, play, state, steps
 from rigs.grids.tiny_grids import event
 
+from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.stream.stretch import cut
+from fairvolt.record.starts import Restore
 from fairvolt.scenario.model import RadioSettings
 
 
@@ -74,6 +76,17 @@ def test_ticks_that_two_lives_of_the_grid_wrote_prove_nothing_and_break_nothing(
     first, second = play(line, ratio=steps((0, 1))), play(line, ratio=steps((4, 1)))
     summary = judge(line, cut(first, 0, 45), cut(second, 40, 80))
     assert (state(summary, "safety"), set(summary["record"]["counts"])) == ("unproven", {"ticks repeated"})
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_restore_starts_every_controller_again_though_no_epoch_rises(is_restored):
+    block = play(
+        line := feeder(duration_s=80), ratio=steps((0, 0.3), (40, [0.3, 0, 0, 0.1]), (45, 0.3), (75, [0, 1, 1, 1]))
+    )
+    (auditor := Auditor(line)).note_grid_starts([400])
+    auditor.note_restores([Restore(50, 400)] * is_restored)
+    auditor.feed(block)
+    assert (auditor.findings().promises["fairness"].breaches[0].t_s > 70) == is_restored
 
 
 def test_equal_requests_are_matched_by_their_versions_whatever_their_clocks_say():

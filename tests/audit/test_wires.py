@@ -13,6 +13,8 @@ from fairvolt.audit.stream.stretch import cut
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.opendss.twin import Twin
 from fairvolt.record.rolling import LEAD_IN_TICKS
+from fairvolt.table import Reach
+from fairvolt.units import SENSOR, SOLAR
 from fairvolt.web.standing import standing_for_page
 
 FEEDER = """
@@ -86,6 +88,20 @@ def test_those_behind_a_full_element_give_up_equal_shares(street, kva, ratios, r
 def test_they_are_at_their_limit_for_a_bus_that_is_out_of_band(street, kva, rules):
     scenario = replace(street(kva / 2.2, 20, lane=60), solar=0.0, load=100.0)
     assert broken(audit(scenario, ratio=steps((0, [0.5, 0.5, 2]))), "voltage") == rules
+
+
+@pytest.mark.parametrize(("kva", "vars_given", "is_excused"), [(19.5, 0.5, True), (18.2, 0, True), (40, 0.5, False)])
+def test_where_all_are_behind_a_full_element_their_spill_shows_the_ratio(
+    street, monkeypatch, kva, vars_given, is_excused
+):
+    """Each gives up all the sun that it may, and less than its vars. The bus stays high."""
+    world, power = street(kva, 35), Reach.power
+    devices = replace(world.devices, kva=world.devices.kva * [1, 1, 0], kw=world.devices.kw * [1, 1, 0])
+    devices = replace(devices, kind=np.array([SOLAR, SOLAR, SENSOR], devices.kind.dtype))
+    world = replace(world, devices=devices, source_pu=1.05, inverters=replace(world.inverters, most_spill=0.1))
+    monkeypatch.setattr(Reach, "power", lambda table, u: (power(table, u)[0], vars_given * power(table, u)[1]))
+    summary = audit(world, ratio=steps((0, -1.1)))
+    assert (not broken(summary, "fairness"), not broken(summary, "voltage")) == (is_excused, is_excused)
 
 
 def test_a_comparison_and_a_report_show_what_control_does_to_the_wires(street, tmp_path):

@@ -50,13 +50,34 @@ class Bottlenecks:
 
     def withheld(self, table: Table, low: Array, high: Array) -> Withheld | None:
         """The last two are the ratios that each output fits. Vars go first, so kW are withheld only without them."""
-        groups, block, plant, now = self.groups, self.block, self.plant, self.point
-        # One that relieves its wires with kW fits no ratio, and says nothing of the common one.
+        # One that fits no ratio may relieve its wires with kW, so the others show the common one best.
         fits = low <= high + 2 * TOLERANCE
-        up, down = groups.reduce(np.maximum, low * fits), groups.reduce(np.minimum, high * fits)
+        furthest, is_spread = self._furthest(low * fits, high * fits)
+        is_unequal = is_spread or bool((self.groups.member & ~fits).any())
+        withheld = self._withheld_at(furthest, table, fits, is_unequal)
+        # Where none of them shows any, vars have gone first, and the ratio is left in the kW alone.
+        is_unshown = abs(furthest) <= TOLERANCE
+        if not (self.groups.member & ~fits & is_unshown).any():
+            return withheld
+        by_kw = self._withheld_at(np.where(is_unshown, self._furthest(low, high)[0], furthest), table, fits, True)
+        if by_kw is None:
+            return withheld
+        shows_zero = fits & (high - low < 2 * RATIO_LIMIT) & (by_kw.kvar == 0)
+        is_unshown &= ~self.groups.spread(self.groups.reduce(np.maximum, shows_zero), True)
+        kw, kvar, is_held = withheld or (0 * by_kw.kw, 0 * by_kw.kvar, False)
+        return Withheld(kw, np.where(is_unshown, by_kw.kvar, kvar), is_held | by_kw.is_held & is_unshown)
+
+    def _furthest(self, low: Array, high: Array) -> tuple[Array, bool]:
+        """For each device, the ratio furthest from 0 in its group. And whether any group shows several."""
+        groups = self.groups
+        up, down = groups.reduce(np.maximum, low), groups.reduce(np.minimum, high)
         furthest = groups.spread(np.where(up > -down, up.clip(min=0), down.clip(max=0)), 0)
+        return furthest, bool((up > down + 2 * TOLERANCE).any())
+
+    def _withheld_at(self, furthest: Array, table: Table, fits: Array, is_unequal: bool) -> Withheld | None:
+        """If that is the common ratio."""
+        groups, block, plant, now = self.groups, self.block, self.plant, self.point
         way = np.sign(furthest) * (abs(furthest) > TOLERANCE)
-        is_unequal = bool((groups.member & ~fits).any() or (up > down + 2 * TOLERANCE).any())
         if not (way.any() or is_unequal):
             return None
         ratio = way * np.maximum(abs(furthest), np.minimum(abs(furthest) + _NEXT_STEP, 1)).clip(max=RATIO_LIMIT)

@@ -77,6 +77,11 @@ class Roster:
         struck_at[rows] = tick
         self._note("struck_at", np.where(self._has_job, struck_at, -NEVER))
 
+    def note_restore(self, tick: int) -> None:
+        """Every controller has started again. Its epoch cannot show that, since the backup had an earlier one."""
+        self._presence.back_at[:] = tick
+        self._note("back_at", self._presence.back_at.copy())
+
     def ask(self, row: int, tick: int, commit_tick: int = 0) -> None:
         """An operator's request that is no event of the scenario. Without its `commit_tick`, any commit ends it."""
         insort(self._asked, (tick, row, commit_tick))

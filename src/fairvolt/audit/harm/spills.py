@@ -109,7 +109,7 @@ class Spills:
 
     def _exempt(self, stretch: Stretch) -> Array:
         """What an inverter's own curves curtail is no spill of control's, and what its wires cannot carry is needed."""
-        exempt = self._misled(stretch)
+        exempt = self._misled(stretch) | self._plant.follows_volt_watt
         if withheld := stretch.outputs.withheld:
             exempt = exempt | (withheld.kw > 0)
         return exempt | stretch.on_own_settings.any(axis=0) if self._plant.has_own_curves else exempt
@@ -166,7 +166,7 @@ class Spills:
     def _helped(self, stretch: Stretch, at: int, uncurtailed: Point, v_pu: Array, rows: Array) -> Array:
         """The buses that would be out of band without the curtailment, and are not held upstream for these rows."""
         plant = stretch.plant
-        is_low, is_high = v_pu < plant.low_pu + plant.meter_error_pu, v_pu > plant.spill_from_pu
+        is_low, is_high = v_pu < plant.low_pu + plant.territory.meter_error_pu, v_pu > plant.spill_from_pu
         side = (is_low.astype(int) - is_high) * plant.scenario.buses.watched
         helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
         if helped.any():

@@ -137,8 +137,9 @@ class Plant:
         own_limits = np.isfinite([devices.kvar_inject, devices.kvar_absorb]).any()
         self.limits_kvar = bool(own_limits or scenario.inverters.vars_fade)
         self.has_own_curve, self.has_own_curves = scenario.own_curve > 0, bool(scenario.own_curve.any())
-        self.meter_error_pu = float(hardware.meter_error_pu(scenario).max(initial=0))
+        self.meter_error_pu = hardware.meter_error_pu(scenario)
         self.most_spill = np.where(self.is_solar, hardware.most_spill(scenario), 1).astype(np.float32)
+        self.follows_volt_watt = np.zeros(len(devices), bool)  # its command curtails just what its own curve would
         self.limits_spills = bool((self.most_spill < 1).any())
         self._always_connected = ~devices.takes_part
         kinds = self.is_solar, self._always_connected, self.is_battery, self.has_job
@@ -228,7 +229,7 @@ class Plant:
     @property
     def spill_from_pu(self) -> Array:
         """For each bus, the voltage above which it may need a spill, as far as a meter can tell."""
-        return self.high_pu - self.narrowed_pu - self.meter_error_pu
+        return self.high_pu - self.narrowed_pu - self.territory.meter_error_pu
 
     @property
     def elements(self) -> Array:

@@ -6,6 +6,7 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from fairvolt.audit.voltage.holders import Holders
+from fairvolt.grid import hardware
 from fairvolt.grid.distance import nearest_device
 from fairvolt.scenario.elements import fed_by_elements
 from fairvolt.scenario.model import Scenario
@@ -27,6 +28,14 @@ class Territory:
     @cached_property
     def zone_of_bus(self) -> Array:
         return self._zone[self.owner]
+
+    @cached_property
+    def meter_error_pu(self) -> Array:
+        """How far off each bus may be read: by the meters on it, or else by the nearest."""
+        of_devices = hardware.meter_error_pu(self._scenario)
+        error_pu = np.r_[of_devices, 0.0][self.owner]
+        np.maximum.at(error_pu, self._scenario.devices.bus, of_devices)
+        return error_pu
 
     @cached_property
     def supply_of_bus(self) -> Array:

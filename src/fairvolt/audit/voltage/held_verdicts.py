@@ -37,7 +37,7 @@ class HeldVerdicts:
         kw, free = np.zeros(len(self._plant.kind)), buses[held.side[buses] == 0]
         kw[rows] = -side * np.maximum(beyond_kw, 0)
         without_pu = case.v_pu[free] + self._plant.network.response(kw, 0 * kw)[free]
-        if case.is_out(without_pu - side * (HELD_PU + self._plant.meter_error_pu)).any():
+        if case.is_out(without_pu - side * (HELD_PU + self._plant.territory.meter_error_pu[free])).any():
             self._reserve_needed_at[rows], needless_ticks = case.tick, 0
         if needless_ticks < DEADLINE_TICKS:
             return Verdict(HELD, True, holder=holder)
