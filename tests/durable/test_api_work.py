@@ -1,6 +1,7 @@
 """Readers never delay an order or overrun the ticks, and what nobody awaits is dropped. Steps are counted."""
 
 import json
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from types import SimpleNamespace
@@ -84,3 +85,18 @@ def test_all_who_ask_the_same_about_a_zone_share_one_answer(monkeypatch):
         api.exchange(node, 120)
         assert [each.result()[0] for each in calls] == [200] * len(calls)
     assert [each.is_giving for each in asked] == [True, False]
+
+
+def test_a_name_that_is_being_looked_up_holds_up_no_other_answer_of_its_list(monkeypatch):
+    def locate(_name):
+        has_answered.wait(120)
+
+    monkeypatch.setattr("fairvolt.host.api.WAIT_S", 120)
+    node, has_answered = SimpleNamespace(answers=list, status=lambda _: {}), threading.Event()
+    with closing(HostApi(("127.0.0.1", 0), keyring_of(0), {"own": 0}, locate)) as api, ThreadPoolExecutor(1) as pool:
+        groups = api._route("/v1/devices", {"devices": ["far", "own"]})
+        first = pool.submit(next, groups)
+        until(lambda: api.exchange(node) or first.done())
+        assert [(at, reply.code) for at, reply in first.result()] == [(1, 200)]
+        has_answered.set()
+        assert [(at, reply.code) for group in groups for at, reply in group] == [(0, 404)]

@@ -10,9 +10,10 @@ from rigs.grids.switched_grids import two_feeders
 
 from fairvolt.cli import main
 from fairvolt.cluster.prepare import prepare
+from fairvolt.control.orders.order import order_in
 from fairvolt.host import directory
 from fairvolt.host.node_faults import Fault
-from fairvolt.host.order_desk import parse_orders, parse_zones
+from fairvolt.host.order_desk import fact_from_text, parse_orders, parse_zones
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.signer import is_authorized
 from fairvolt.operator import client, spreading
@@ -174,3 +175,18 @@ def test_through_a_box_of_another_zone_the_first_question_brings_the_pause():
     for _ in range(2):
         giving.take(rounds.replies(giving), NOW_S)
     assert len(asked) == 2 and all(each["signed"] for each in asked)
+
+
+def test_a_machine_of_0_4_has_a_limit_though_it_lists_it_under_another_id(office, monkeypatch):
+    def reply(host, request, of_host=office._reply):
+        answer = of_host(host, request)
+        ids = {
+            f"{each.id:08x}": f"{each.id_on_0_4:08x}" for each in map(order_in, map(fact_from_text, answer["signed"]))
+        }
+        assert ids.keys().isdisjoint(ids.values())
+        states = [each | {"in_force": [*map(ids.get, each["in_force"])]} for each in answer["devices"]]
+        return answer | {"devices": states}
+
+    monkeypatch.setattr(office, "_reply", reply)
+    answer = json.loads(office.do("limit", "40%", "--zone", office.zone, "--json")[1])
+    assert answer["in_force"] and not answer["not_yet"]

@@ -5,7 +5,7 @@ import queue
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -41,9 +41,11 @@ WAIT_S = REQUEST_TIMEOUT_TICKS * TICK_S + 1
 
 _QUEUE_LIMIT = 256
 _LISTINGS_LIMIT = 8  # of each kind, for those who only read
+_FINDERS = 16  # of one request, for the hosts of other devices
 _SLICE_S = 0.025  # of each tick
 _Question = Request | SwitchRequest | NewsRequest | int
 _CODES = {"refused": HTTPStatus.CONFLICT, "retry": HTTPStatus.SERVICE_UNAVAILABLE}
+_NOT_FOUND_YET = retry("a grid process has yet to say which host has it")
 _NOT_STEPPING = retry("the host has no time for it, or is not stepping its controllers: is the grid simulator running?")
 
 
@@ -210,25 +212,34 @@ class HostApi:
         return _Asked(request if request.device >= 0 else None, name, path)
 
     def _ask(self, asked: Sequence[_Asked]) -> Replies:
-        until_s, futures = time.monotonic() + WAIT_S, dict[Future[Json], int]()
-        for at, (question, *_) in enumerate(asked):
-            future = Future[Json]()
-            if isinstance(question, int):
-                if self._work.waiting(Rank.READING) < _QUEUE_LIMIT:
-                    self._work.add(Rank.READING, self._telling_status(question, future))
-                    futures[future] = at
-            elif question is not None:
-                with suppress(queue.Full):
-                    self._asked.put_nowait((question, future))
-                    futures[future] = at
-        for at in sorted(set(range(len(asked))).difference(futures.values())):
-            yield [(at, self._elsewhere(asked[at]) if asked[at].question is None else _NOT_STEPPING)]
-        while futures and (done := wait(futures, until_s - time.monotonic(), FIRST_COMPLETED).done):
-            results = [(futures.pop(future), future.result()) for future in done]
-            yield [(at, _reply(asked[at].name, result)) for at, result in results]
-        for future in futures:
-            future.cancel()
-        yield [(at, _NOT_STEPPING) for at in futures.values()]
+        """Each is answered as soon as it is settled, and all within one wait, however many must be looked up."""
+        until_s, futures, finders = time.monotonic() + WAIT_S, dict[Future[Any], int](), ThreadPoolExecutor(_FINDERS)
+        for at, each in enumerate(asked):
+            future = finders.submit(self._elsewhere, each) if each.question is None else self._queued(each.question)
+            futures |= {future: at} if future else {}
+        try:
+            if turned_away := sorted(set(range(len(asked))).difference(futures.values())):
+                yield [(at, _NOT_STEPPING) for at in turned_away]
+            while futures and (done := wait(futures, until_s - time.monotonic(), FIRST_COMPLETED).done):
+                results = [(futures.pop(future), future.result()) for future in done]
+                yield [(at, each if isinstance(each, Reply) else _reply(asked[at].name, each)) for at, each in results]
+        finally:
+            for future in futures:
+                future.cancel()
+            finders.shutdown(wait=False)
+        yield [(at, _NOT_FOUND_YET if asked[at].question is None else _NOT_STEPPING) for at in futures.values()]
+
+    def _queued(self, question: _Question) -> Future[Json] | None:
+        """None if too many wait already."""
+        future = Future[Json]()
+        if not isinstance(question, int):
+            with suppress(queue.Full):
+                self._asked.put_nowait((question, future))
+                return future
+        elif self._work.waiting(Rank.READING) < _QUEUE_LIMIT:
+            self._work.add(Rank.READING, self._telling_status(question, future))
+            return future
+        return None
 
     def _elsewhere(self, asked: _Asked) -> Reply:
         try:

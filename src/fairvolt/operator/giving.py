@@ -29,7 +29,7 @@ from fairvolt.operator.limit_drafts import Period, is_repeat
 from fairvolt.operator.log import Json
 from fairvolt.operator.roster import Roster
 from fairvolt.operator.zone_clock import ZoneClock, clock_of
-from fairvolt.operator.zone_view import Standing, ZoneView
+from fairvolt.operator.zone_view import Standing, ZoneView, listed_ids
 from fairvolt.scenario.order_events import MOST_RESUMED
 from fairvolt.store.quorums import may_hide_copies
 from fairvolt.wire.zones import Zone
@@ -283,7 +283,9 @@ class Giving:
         orders = self._binds(state["id"], state)
         if state.get("in_doubt") and self.orders[0].ended:
             return False
-        return state["saved"] and all((f"{order.id:08x}" in state["in_force"]) != order.ended for order in orders)
+        return state["saved"] and all(
+            listed_ids(order).isdisjoint(state["in_force"]) == order.ended for order in orders
+        )
 
     def _is_on_time(self, reply: Json) -> bool:
         return bool(abs(reply["clock_s"] - self.now_s) < CLOCK_ERROR_S)

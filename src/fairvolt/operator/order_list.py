@@ -18,7 +18,7 @@ from fairvolt.operator.counting import MACHINE
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import replies_of
 from fairvolt.operator.zone_clock import ZoneClock, clock_of
-from fairvolt.operator.zone_view import Standing, ZoneView
+from fairvolt.operator.zone_view import Standing, ZoneView, listed_ids
 from fairvolt.wire.zones import Zone
 
 IN_FORCE, RESUMED, RAN_OUT = "in force", "resumed", "ran out"
@@ -121,7 +121,7 @@ def _described(view: ZoneView, clock: ZoneClock, is_void: Callable[[Fact], bool]
         row, now_s = order.described() | described_byline(fact), clock.now_for(order)
         row["state"] = RESUMED if order.ended else IN_FORCE if order.stands(now_s) else RAN_OUT
         row["left_s"] = round(order.until_s - now_s, 1) if order.stands(now_s) and order.until_s else None
-        row["obeyed_by"] = obeying[row["id"]]
+        row["obeyed_by"] = sum(obeying[id_] for id_ in listed_ids(order))
         if row["state"] == RAN_OUT and row["obeyed_by"] and now_s > (order.until_s or 0) + 1:  # by their own clocks
             row["state"] = IN_FORCE
         if order.kind == OrderKind.LIMIT and order.stands(now_s):

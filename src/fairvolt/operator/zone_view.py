@@ -9,6 +9,7 @@ from enum import StrEnum
 from functools import cached_property
 
 from fairvolt.control.facts.fact import Fact, Key
+from fairvolt.control.orders.order import Order
 from fairvolt.host.order_desk import fact_from_text
 from fairvolt.keys.signer import is_authorized
 from fairvolt.operator.counting import MACHINE, cells_concerned, counted_disks
@@ -121,6 +122,11 @@ class ZoneView:
             return Standing.HEARD if "devices" in reply else Standing.STORE_ONLY
         states = reply.get("devices")
         return Standing.HEARD if states == [] or any(each["running"] for each in states or ()) else Standing.SILENT
+
+
+def listed_ids(order: Order) -> set[str]:
+    """Under which a device's state may list it."""
+    return {f"{order.id:08x}", f"{order.id_on_0_4:08x}"}
 
 
 def _facts_among(texts: Collection[str], operator_keys: Iterable[bytes] | None) -> dict[str, Fact]:
