@@ -16,3 +16,13 @@ To leave such a battery alone would also keep every bound, but a zone at its res
 **Cost.** If the job ends while it is hidden, the command goes on until the next look, for up to 6 minutes, also below the reserve. A job that cannot be looked at in time is no longer stood for.
 
 **Tests.** `tests/agent/test_held_jobs.py` and `test_last_check.py`.
+
+**A second attempt at that cost, not kept.** A battery of 13.5 kWh on `WSet` gives 5 kW below an ordered reserve, and its zone asks for 1.5 kW less for 30 minutes. This is the driver's logic alone, with an inverter that obeys at once.
+
+| | forced below the reserve if the job ends, kWh | if it goes on: seconds without the help | in so many spells |
+|---|---|---|---|
+| as it is | 0.29 | 37 | 6 |
+| a look after each 1% of the charge | 0.12 | 86 | 13 |
+| no command of kW there | 0 | 1,800 | 1 |
+
+The second only trades one harm for the other. The third ends the fault, but the job then discharges faster below that reserve, into a zone that is too high. `agent/test_ended_jobs.py` is the expected failure.
