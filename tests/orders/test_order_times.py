@@ -88,7 +88,7 @@ def test_an_entry_box_whose_clock_is_ahead_dates_no_resume(bench):
 
 def test_one_whose_clock_is_behind_is_outvoted(bench):
     through_one_box(bench, giving := limit(bench, "a", 0.4, for_s=60), -300)
-    assert giving.answer["status"] == "retry" and "300 s behind" in giving.answer["reason"]
+    assert giving.answer["status"] == "retry" and "by 300 s" in giving.answer["reason"]
     assert see_through(bench, giving)["status"] == "acknowledged"
 
 
@@ -158,3 +158,39 @@ def test_a_date_is_read_as_it_is_written(text):
 def test_a_time_of_day_is_the_next_one(text):
     assert f"{datetime.fromtimestamp(start_s := _time_s(text)):%H:%M}" == "09:05"
     assert -60 < start_s - time.time() < DAY_S + 3600
+
+
+def test_a_laptop_whose_clock_is_behind_erases_no_limit(bench):
+    bench.give("limit", id="running", share=0.2, for_s=900)
+    bench.give("limit", id="noon", share=0, in_s=1200, for_s=600)
+    assert " s behind most" in bench.give("limit", NOW_S - 3600, id="timed", share=0.5, for_s=60)["reason"]
+    assert bench.give("limit", NOW_S - 3600, id="floor", share=0.9, standing=True)["status"] == "acknowledged"
+    slow = limit(bench, "floor 2", 0.8, standing=True)
+    for _ in range(2):  # no other box answers
+        entry = of_boxes(reply(bench, slow.message))
+        slow.take([entry | {"devices": entry["devices"][:1]}, {"status": "retry"}], NOW_S - 3600)
+    assert slow.is_drafted and see_through(bench, slow, NOW_S - 3600)["status"] == "acknowledged"
+    bench.give("limit", NOW_S + 9, id="short", share=0.1, for_s=50)
+    assert [order.share for order in bench.orders.listed(0)] == [0, 0.1, 0.2, 0.8]
+
+
+def test_a_posted_limit_may_be_shifted_only_to_follow_a_wrong_date(bench):
+    shifted = Order(0, 1, OrderKind.LIMIT, packed(0.5), NOW_S, shift_s=3600)
+    assert "at most 0" in reply(bench, {"zone": 0, "signed": [signed(shifted.fact(), KEY).encode().hex()]})["reason"]
+    wrong = Order(0, 2, OrderKind.LIMIT, packed(0.5), NOW_S + 2500 * DAY_S, is_undated=True)
+    bench.node.core.keeping.stores[0].file(Kept(signed(wrong.fact(), KEY), is_for_radio=False))
+    for name, fields in (("now", {}), ("noon", {"in_s": 1200, "for_s": 600})):
+        assert bench.give("limit", id=name, share=0.2 * bool(fields), **fields)["status"] == "acknowledged"
+    assert [(each["share"], each["binds"]) for each in bench.orders.described(0)["orders"]] == [(0.2, False), (0, True)]
+
+
+def test_another_time_under_the_same_id_is_no_repeat(bench):
+    def give(after_s, begins_s):
+        bench.set_clock(NOW_S + after_s)
+        return see_through(bench, limit(bench, "a", 0.2, Period(NOW_S + begins_s), for_s=60), NOW_S + after_s)["status"]
+
+    assert [give(0, 600), give(2, 605), give(60, 660), give(70, 600)] == [
+        "acknowledged",
+        *["refused"] * 2,
+        "acknowledged",
+    ]

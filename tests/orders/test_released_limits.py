@@ -7,9 +7,10 @@ import pytest
 from orders.test_order_facts import KEY, NOW_S, Bench
 
 from fairvolt.control.facts.fact import stored_fact
-from fairvolt.control.orders.order import Order, OrderKind, order_in, packed
+from fairvolt.control.orders.order import Order, OrderKind, Sweep, order_in, packed, sweep_of
 from fairvolt.control.orders.signatures import signed
 from fairvolt.control.registry.records import Entry
+from fairvolt.operator.limit_drafts import new_limit
 from fairvolt.scenario.order_events import order_id
 
 LINES = [line.split() for line in Path(__file__).with_name("stored_by_fdd8c023.txt").read_text().splitlines()]
@@ -51,3 +52,18 @@ def test_stored_terms_that_are_out_of_range_bind_nobody_and_end_no_limit():
     bench.node.core.load(np.array([0]), rows_of("box") + wrong, np.array([False]))
     bench.wait(1)
     assert (len(bench.orders.listed(0)), bench.orders.export_limits.share(0)) == (5, 0.2)
+
+
+def test_a_new_limit_is_kept_by_sweeps_and_ended_also_under_the_id_that_0_4_reads():
+    assert new_limit({"id": "a", "share": 0.4, "in_s": 30, "for_s": 60}, 0, 100.25).id_on_0_4 == 314555758
+    bench = Bench()
+    bench.set_clock(NOW_S)
+    bench.give("reserve", id="spent", soc=0.5, for_s=5)
+    bench.give("limit", id="floor", share=0.2, standing=True)
+    (floor,) = bench.orders.export_limits.pending(0)
+    assert not Sweep(0, NOW_S + 9, frozenset({floor.id_on_0_4})).voids(floor)
+    bench.set_clock(later_s := NOW_S + 8 * 86_400)
+    bench.give("pause", later_s, id="crew")
+    assert sweep_of(0, bench.facts.held_by(0)).kept == {floor.id, floor.id_on_0_4}
+    assert bench.give("resume", later_s, ends=[f"{floor.id_on_0_4:08x}"])["status"] == "acknowledged"
+    assert not bench.orders.export_limits.pending(0)

@@ -7,7 +7,7 @@ from datetime import date, datetime, timedelta
 from datetime import time as time_of_day
 
 from fairvolt.errors import InputError
-from fairvolt.operator.limit_drafts import Period
+from fairvolt.operator.limit_drafts import Delay, Period
 from fairvolt.operator.order_commands import add_order_options, order, seconds, share
 
 # Python would read 11.45 as 0.45 s past 11:00, and 11-05 as 11:00 in another time zone.
@@ -30,9 +30,8 @@ def main(args: argparse.Namespace) -> int:
     now_s = time.time()
     in_s = None if args.delay is None else seconds(args.delay, "--in")
     in_s = in_s if args.at is None else _time_s(args.at) - now_s
-    period = (
-        Period(in_s, None if args.length is None else in_s + seconds(args.length)).later_by(now_s) if in_s else None
-    )
+    until_s = in_s + seconds(args.length) if in_s and args.length is not None else None
+    period = (Delay if args.at is None else Period)(in_s, until_s).later_by(now_s) if in_s else None
     return order(args, "limit", period, share=args.share, in_s=in_s, standing=args.standing or None)
 
 

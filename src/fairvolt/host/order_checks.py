@@ -8,8 +8,8 @@ from collections.abc import Iterator, Sequence
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.bounds import why_out_of_range
 from fairvolt.control.orders.byline import badge_on, parts_of
-from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, is_understood, order_in, sweep_of
-from fairvolt.control.orders.superseding import MOST_AHEAD_S
+from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, is_understood, limits_in, order_in, sweep_of
+from fairvolt.control.orders.superseding import MOST_AHEAD_S, most_shift_s
 
 ENDED = "the order with that id has ended; a new one needs a new id"
 TAKEN = "a different order has that id"
@@ -43,6 +43,8 @@ def why_too_far_ahead(given: Sequence[Fact], held: Sequence[Fact], now_s: float,
         swept_s = sweep_of(order.zone, {each.key: each for each in held}).before_s
         if order.given_s > max(now_s, swept_s) + MOST_AHEAD_S + CLOCK_ERROR_S:
             return f"the order is dated {order.given_s - now_s:,.0f} s ahead of this machine's clock"
+        if order.shift_s > 0 and order.shift_s > (most_s := most_shift_s(order, [*limits_in(held)])):
+            return f"the limit's `shift_s` must be at most {most_s:,}"
     return ""
 
 

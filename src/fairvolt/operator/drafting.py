@@ -10,7 +10,7 @@ from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, Sweep
 from fairvolt.control.orders.superseding import MOST_AHEAD_S, precedence, superseded
 from fairvolt.host.order_desk import ENDED, TAKEN
 from fairvolt.keys.scope import ALL, RESUME, verb_of
-from fairvolt.operator.limit_drafts import Period, end_of, ends_of_replaced, is_repeat, new_limit, next_limit
+from fairvolt.operator.limit_drafts import Delay, Period, end_of, ends_of_replaced, is_repeat, new_limit, next_limit
 from fairvolt.operator.zone_clock import ZoneClock
 from fairvolt.operator.zone_view import ZoneView
 from fairvolt.scenario.order_events import MOST_RESUMED, order_id
@@ -21,6 +21,8 @@ MOST_STANDING = 400  # in one zone, so that a sweep can name them
 _ROOM_FOR_PAUSES = 20
 _LAST_DATE_S = 2**32 - 1
 _SPREADING_TICKS = 5 * TICKS_PER_S  # leaves the other half of promise 2's time to act
+_OUTVOTING = 3  # clocks, of which one may be wrong
+_WRONG_CLOCK = "this machine's clock is {:,.0f} s {} most of the zone's: set those that are wrong"
 
 
 class Refused(Exception):
@@ -33,6 +35,11 @@ class NotFound(Refused):
 
 class NoneFound(NotFound):
     """Not one of the orders that a resume means."""
+
+
+def has_enough_clocks(view: ZoneView) -> bool:
+    """To tell the operator's clock wrong. Over a mesh, the first round has only the entry box's."""
+    return view.has_stores or len(view.timed) >= min(len(view.zone.hosts), _OUTVOTING)
 
 
 class Draft:
@@ -64,8 +71,9 @@ class Draft:
             return new
         if not self._clock.stands(earlier):
             raise Refused(ENDED)
+        is_fixed = period is not None and not isinstance(period, Delay)
         is_as_long = begins_s is not None or abs(earlier.length_ticks - new.length_ticks) <= TICKS_PER_S
-        is_alike = is_repeat(new, earlier, self._clock) if new.kind == OrderKind.LIMIT else is_as_long
+        is_alike = is_repeat(new, earlier, self._clock, is_fixed) if new.kind == OrderKind.LIMIT else is_as_long
         if earlier[:4] != new[:4] or not is_alike:
             raise Refused(TAKEN)
         return earlier
@@ -76,7 +84,7 @@ class Draft:
         if self._fields["order"] == "limit" and self._may(RESUME):
             facts = [end.fact() for end in ends_of_replaced(known, self._sweep, clock)]
         old = [order for order in known if order.given_s < int(clock.now_s) - KEPT_S]
-        kept = frozenset(order.id for order in old if order.stands(clock.now_for(order) - KEPT_S))
+        kept = frozenset(id_ for order in old if order.stands(clock.now_for(order) - KEPT_S) for id_ in order.ids)
         sweep = Sweep(self._zone.number, int(clock.now_s) - KEPT_S, kept)
         sweeps = len(kept) <= MOST_STANDING and self._may(ALL) and any(map(sweep.voids, old))
         return [*facts, sweep.fact()] if sweeps else facts
@@ -102,10 +110,13 @@ class Draft:
         clock = self._clock
         if begins_s is not None:  # a scenario's has its own date, so that a repeat displaces no later one
             return new_limit(self._fields, self._zone.number, begins_s)
+        clocks_s = [reply["clock_s"] for reply in self._view.timed]
         if (ahead_s := clock.now_s - clock.machines_s) > MOST_AHEAD_S:
-            raise Refused(
-                f"this machine's clock is {ahead_s:,.0f} s ahead of most of the zone's: set those that are wrong"
-            )
+            raise Refused(_WRONG_CLOCK.format(ahead_s, "ahead of"))
+        if (behind_s := statistics.median_low(clocks_s) - clock.now_s) > MOST_AHEAD_S and has_enough_clocks(self._view):
+            if period or self._fields.keys() & {"for_s", "in_s"}:
+                raise Refused(_WRONG_CLOCK.format(behind_s, "behind"))
+            clock = clock._replace(now_s=clock.now_s + behind_s)  # its date only ranks it
         if period and (period.until_s or float("inf")) <= clock.now_s:
             raise Refused("its time was over before the zone answered")
         return next_limit(self._fields, self._sweep, self._known, clock, period)
@@ -135,10 +146,10 @@ class Draft:
         known, standing = self._known, self._standing()[:MOST_RESUMED]
         listed = ", ".join("{order} {id}".format(**order.described()) for order in standing) or "nothing"
         ids = {name: order_id(name) for name in self._fields["ends"]}
-        if unknown := [name for name, id_ in ids.items() if all(order.id != id_ for order in known)]:
+        if unknown := [name for name, id_ in ids.items() if all(id_ not in order.ids for order in known)]:
             why = f"no controller that answers has an order {unknown[0]!r}. In force: {listed}"
             raise NoneFound(why) if len(unknown) == len(ids) else NotFound(why)
-        if not (named := [order for id_ in ids.values() for order in known if order.id == id_] or self._pauses()):
+        if not (named := [order for id_ in ids.values() for order in known if id_ in order.ids] or self._pauses()):
             raise NoneFound(f"it finds no pause. In force: {listed}")
         return named
 

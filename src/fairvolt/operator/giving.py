@@ -24,7 +24,7 @@ from fairvolt.host.api_server import BODY_LIMIT_BYTES
 from fairvolt.host.order_desk import ENDED, TAKEN, fact_from_text
 from fairvolt.keys.signer import Signer, name_of, origin_of
 from fairvolt.operator.counting import MACHINE, UNASKED, StoreVotes, counted_with_stores
-from fairvolt.operator.drafting import Draft, NoneFound, NotFound, Refused
+from fairvolt.operator.drafting import Draft, NoneFound, NotFound, Refused, has_enough_clocks
 from fairvolt.operator.limit_drafts import Period, is_repeat
 from fairvolt.operator.log import Json
 from fairvolt.operator.roster import Roster
@@ -34,7 +34,6 @@ from fairvolt.scenario.order_events import MOST_RESUMED
 from fairvolt.store.quorums import may_hide_copies
 from fairvolt.wire.zones import Zone
 
-_OUTVOTING = 3  # clocks, of which one may be wrong
 _ROOM_FOR_ORDERS = BODY_LIMIT_BYTES - 500  # in one request, beside the name of a device
 _NOBODY = "no controller of the zone answers"
 SUPERSEDED = "a later limit has taken its place"
@@ -203,25 +202,25 @@ class Giving:
         draft, clock = Draft(self.fields, self._view, self.clock, self._may), self.clock
         if self.fields["order"] == "resume":
             ends = draft.ends()
-            if any(end.kind == OrderKind.LIMIT for end in ends) and self._doubts_clocks() and not self._has_doubted:
-                self._has_doubted = True  # so a mesh is asked in full, once
+            if any(end.kind == OrderKind.LIMIT for end in ends) and self._awaits_clocks():
                 return []
             self.orders = ends
             return [end.fact() for end in ends]
-        if self.fields["order"] == "limit" and self._doubts_clocks(MOST_AHEAD_S):
-            reason = (
-                f"the few clocks that it has heard are {clock.now_s - clock.machines_s:,.0f} s behind this machine's"
-            )
-            self.answer = {"status": "retry", "reason": reason}
-            return []
+        if self.fields["order"] == "limit":
+            ahead_s = clock.now_s - clock.machines_s
+            if self._awaits_clocks() or (ahead_s > MOST_AHEAD_S and not has_enough_clocks(self._view)):
+                reason = f"the few clocks that it has heard differ from this machine's by {abs(ahead_s):,.0f} s"
+                self.answer = {"status": "retry", "reason": reason}
+                return []
         period = self._period and self._period.later_by(clock.now_s - (wall_clock_s or time.time()))
         self.orders = [draft.order(self._begins_s, period)]
         return [self.orders[0].fact(), *(draft.tidying() if self._has_seen_all() else ())]
 
-    def _doubts_clocks(self, by_s: float = CLOCK_ERROR_S) -> bool:
-        """Whether the zone seems to be behind on the word of too few. Over a mesh, the first is its entry box's."""
-        is_few = len(self._view.timed) < min(len(self.zone.hosts), _OUTVOTING) and not self._view.has_stores
-        return is_few and self.clock.now_s - self.clock.machines_s > by_s
+    def _awaits_clocks(self) -> bool:
+        """If the first to answer disagree with this machine's clock, the others are asked, once."""
+        differs = abs(self.clock.now_s - self.clock.machines_s) > CLOCK_ERROR_S and not has_enough_clocks(self._view)
+        awaits, self._has_doubted = differs and not self._has_doubted, self._has_doubted or differs
+        return awaits
 
     def _has_seen_all(self) -> bool:
         """Too few machines are silent to hide an order, or have another clock."""

@@ -22,7 +22,11 @@ class Period(NamedTuple):
     until_s: float | None = None
 
     def later_by(self, seconds: float) -> "Period":
-        return Period(self.begins_s + seconds, self.until_s and self.until_s + seconds)
+        return self._replace(begins_s=self.begins_s + seconds, until_s=self.until_s and self.until_s + seconds)
+
+
+class Delay(Period):
+    """One that was given as a time from now, so that a repeat of its command begins later."""
 
 
 def next_limit(
@@ -32,7 +36,7 @@ def next_limit(
     limits, now_s = _limits_among(known), clock.now_s
     shift_s = _shift_s(limits, clock)
     earliest_s = max((_last_passed_s(limit, clock) + 0.001 - shift_s for limit in limits), default=now_s)
-    if earliest_s > now_s + MOST_AHEAD_S + CLOCK_ERROR_S:  # no right clock has given that date
+    if earliest_s > max(now_s, clock.machines_s) + MOST_AHEAD_S + CLOCK_ERROR_S:  # no right clock has given that date
         shift_s, earliest_s = shift_s + 60 * math.ceil((earliest_s - now_s) / 60), now_s  # as a repeat would
     begins_s, until_s = _tied(period, limits, shift_s) if period else (now_s + fields.get("in_s", 0), None)
     if begins_s > now_s:
@@ -73,11 +77,12 @@ def ends_of_replaced(known: Sequence[Order], sweep: Sweep, clock: ZoneClock) -> 
     return sorted({*ends} - superseded([*limits, *ends]))
 
 
-def is_repeat(limit: Order, earlier: Order, clock: ZoneClock) -> bool:
-    """Whether the same options may have given both."""
+def is_repeat(limit: Order, earlier: Order, clock: ZoneClock, is_fixed: bool = False) -> bool:
+    """Whether the same options may have given both. If it `is_fixed`, they name the time at which it begins."""
     later_s = limit.begins_s - (earlier.begins_s + clock.now_s - clock.now_for(earlier))
     waits_as_long = abs(limit.delay_ticks - earlier.delay_ticks) <= _REPEAT_S * TICKS_PER_S
-    if not (abs(later_s) <= CLOCK_ERROR_S or waits_as_long or (not limit.delay_ticks and clock.has_begun(earlier))):
+    begins_alike = abs(later_s) <= _TIE_S if is_fixed else abs(later_s) <= CLOCK_ERROR_S or waits_as_long
+    if not (begins_alike or (not limit.delay_ticks and clock.has_begun(earlier))):
         return False
     if limit.until_s is None or earlier.until_s is None:
         return limit.until_s == earlier.until_s
@@ -105,7 +110,7 @@ def _last_passed_s(limit: Order, clock: ZoneClock) -> float:
     return (span.begins_ms if has_begun else span.dated_ms) / 1000
 
 
-def _tied(period: Period, limits: Sequence[Order], shift_s: int) -> Period:
+def _tied(period: Period, limits: Sequence[Order], shift_s: int) -> tuple[float, float | None]:
     """Times that were meant to be the same are made so. A correction then wins, and a series has no gaps."""
     spans = [span_of(limit) for limit in limits]
     starts_s = [span.begins_ms / 1000 - shift_s for span in spans if span.begins_ms > span.dated_ms]
@@ -115,4 +120,4 @@ def _tied(period: Period, limits: Sequence[Order], shift_s: int) -> Period:
         near = ([each for each in group if abs(each - time_s) < _TIE_S] for group in groups)
         return max(next(filter(None, near), [time_s]))
 
-    return Period(tie(period.begins_s, starts_s, ends_s), period.until_s and tie(period.until_s, ends_s, starts_s))
+    return tie(period.begins_s, starts_s, ends_s), period.until_s and tie(period.until_s, ends_s, starts_s)

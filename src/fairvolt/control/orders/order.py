@@ -96,6 +96,11 @@ class Order(NamedTuple):
         return self.id ^ _salt(self) ^ _salt(self._replace(is_undated=True))
 
     @property
+    def ids(self) -> set[int]:
+        """As machines of any release read it."""
+        return {self.id, self.id_on_0_4} if self.kind == OrderKind.LIMIT else {self.id}
+
+    @property
     def idles(self) -> bool:
         return self.kind in (OrderKind.PAUSE, OrderKind.OPT_OUT)
 
@@ -144,7 +149,7 @@ class Sweep(NamedTuple):
 
     def voids(self, order: Order) -> bool:
         """What it keeps was in force, so an end from before its time is that of an earlier use of the id."""
-        return order.given_s < self.before_s if order.ended else self.voids_given(order.id, order.given_s)
+        return order.given_s < self.before_s and (order.ended or self.kept.isdisjoint(order.ids))
 
     def voids_given(self, id_: int, given_s: float) -> bool:
         return given_s < self.before_s and id_ not in self.kept

@@ -4,7 +4,7 @@ So what a holder keeps does not depend on the order of delivery. journal/decisio
 """
 
 import math
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 from functools import lru_cache
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -68,9 +68,11 @@ def precedence(limit: "Order") -> tuple[bool, int, int, float, int]:
     return span_of(limit).precedence
 
 
-def limit_at(limits: Iterable["Order"], now_s: float) -> "Order | None":
-    """Among those of one zone."""
-    return max((each for each in limits if each.stands(now_s) and each.has_begun(now_s)), key=precedence, default=None)
+def most_shift_s(limit: "Order", held: Collection["Order"]) -> int:
+    """That it can need, to follow those that are held. More would make timed limits seem to have lapsed."""
+    behind_s = (span_of(each).shown_ms / 1000 - limit.given_s for each in held)
+    needed_s = [each + 2 * MOST_AHEAD_S for each in behind_s if each > MOST_AHEAD_S]
+    return math.ceil(max([0, *needed_s, *(each.shift_s for each in held)]))
 
 
 def displaced(limits: Collection["Order"], now_s: Callable[["Order"], float]) -> set["Order"]:
