@@ -25,7 +25,7 @@ from fairvolt.commissioning.thin_zones import most_for_guard, unspilled_share
 from fairvolt.commissioning.unboxed import unboxed_kvar
 from fairvolt.commissioning.wires import study_care, study_swings
 from fairvolt.control.sensing.reading import HIGH
-from fairvolt.control.settings import TIMING, Fleet, blank_settings, padded
+from fairvolt.control.settings import TIMING, VOLT_WATT_POINTS, Fleet, blank_settings, padded
 from fairvolt.grid import hardware
 from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
@@ -50,6 +50,7 @@ def commission(scenario: Scenario) -> Fleet:
     settings["has_job"], settings["soc_min"] = scenario.has_job, devices.soc_floor
     settings["most_spill"] = np.where(devices.kind == SOLAR, hardware.most_spill(scenario), 1)
     settings["has_own_curve"] = scenario.own_curve > 0
+    _note_volt_watt(scenario, settings)
     settings["most_kvar"] = np.c_[devices.kvar_inject, devices.kvar_absorb]
     ends = np.r_[scenario.links, scenario.links[:, ::-1]].astype(np.intp)
     relay_rows, relay_zones = relay_lanes(scenario)
@@ -78,6 +79,14 @@ def _find_slowest(settings: Array) -> None:
     slowest_s = np.zeros((settings["zone"].max(initial=0) + 1, len(TIMING)))
     np.maximum.at(slowest_s, settings["zone"], timing_s)
     settings["slowest_s"] = slowest_s[settings["zone"]]
+
+
+def _note_volt_watt(scenario: Scenario, settings: Array) -> None:
+    for number, curve in enumerate(scenario.curves):
+        if points := curve.volt_watt:
+            rows = (scenario.own_curve == number) & (settings["most_spill"] < 1)
+            settings["volt_watt"][rows] = points + points[-1:] * (VOLT_WATT_POINTS - len(points))
+            settings["volt_watt_response_s"][rows] = curve.watt_response_s
 
 
 def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:

@@ -20,6 +20,7 @@ TELLING_ROOFS = 3
 BARE_WARDS = 3
 ROW_LENGTH = 8
 BOTTLENECKS = 4
+VOLT_WATT_POINTS = 20
 # A bus further off cannot be told from a lane's own voltage. To overrate a low one [0] costs no sun.
 MOST_WARD_MARGIN_PU = (0.06, 0.03)
 
@@ -55,6 +56,9 @@ SETTINGS = np.dtype(
         ("vars_first", "?"),  # or none until its zone needs the reserve
         ("most_spill", "<f4"),  # the largest share of its sun that a roof's owner gives up; 1 for other kinds
         ("has_own_curve", "?"),  # its inverter follows curves of its own when it is left alone
+        # The volt-watt among those, where `most_spill` may allow less: pu, and a share of its kw. The last one repeats.
+        ("volt_watt", "<f4", (VOLT_WATT_POINTS, 2)),
+        ("volt_watt_response_s", "<f4"),  # in which it makes 90% of a change; 0 for none
         ("most_kvar", "<f4", 2),  # its own limits for injecting and absorbing, beside 0.44 kva
         ("ramp_kw_s", "<f4"),
         ("lag_s", "<f4"),

@@ -82,12 +82,12 @@ def _follow(
     energized: Flags,
 ) -> None:
     for row in range(len(scale)):
-        if not held.on_own_settings[row]:
-            own.power_share[row] = 1.0
-            continue
-        aims.kva_share[row] = _share_at(own.volt_var, own.curve[row], v_pu[row])
+        # As in OpenDER, its cap follows the voltage under a command too, so it does not begin afresh when that ends.
         wanted_share = _share_at(own.volt_watt, own.curve[row], v_pu[row])
         own.power_share[row] += own.watt_response_share[row] * (wanted_share - own.power_share[row])
+        if not held.on_own_settings[row]:
+            continue
+        aims.kva_share[row] = _share_at(own.volt_var, own.curve[row], v_pu[row])
         is_capped = energized[row] and own.power_share[row] < _UNCAPPED
         wanted_kw = min(own.power_share[row] * own.roof_kw[row] * scale[row] - sun_kw[row], 0.0) * is_capped
         held_kw, step = held.set_point[0, row], held.ramp_step[row]

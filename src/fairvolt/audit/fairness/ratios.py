@@ -191,7 +191,7 @@ class Outputs:
         if withheld := self.withheld:
             kw, kvar = (each.opened(way < 0, way > 0) for each, way in zip((kw, kvar), withheld[:2], strict=True))
         if self._plant.limits_spills:
-            kw = kw.opened(self._spills_its_most(kw.least, self._block.sun_kw), np.zeros(1, bool))
+            kw = kw.opened(self._spills_its_most(kw.least, self._block.sun_kw), self._plant.follows_volt_watt)
         absorb_kw, inject_kw = self.stoppable_kw
         if np.count_nonzero(is_ordered := self._plant.soc_maybe_kept > self._plant.soc_min):
             # A reserve stops a battery at once, and a slow one then rings around its limit, which is a ratio of 0.

@@ -71,6 +71,7 @@ def command(
     memories: Memory,
     views: LaneView,
     wanted: Wanted,
+    floor_kw: Floats,
     standing: Standing,
     fresh: Flags,
     falling: Floats,
@@ -95,6 +96,7 @@ def command(
                 memory.gain.learn(device.seen)
         for i in lanes:
             devices[tile, i].kvar = memories[tile, i].gain.made_up(devices[tile, i].kvar)
+            _keep_floor(devices[tile, i], floor_kw)
         if traits.hurries:
             for i in lanes:
                 if memories[tile, i].lag_of_vars.is_news:
@@ -186,6 +188,12 @@ def _spare_next_phase(device: Device, memory: Memory, ratio: float, sun: Array) 
 
 
 @inlined
+def _keep_floor(device: Device, floor_kw: Array) -> None:
+    device.floor_kw = where(device.member, floor_kw[device.row], 0.0)
+    device.kw = where(device.floor_kw < 0, minimum(device.kw, device.floor_kw), device.kw)
+
+
+@inlined
 def _is_held_back(device: Device, memory: Memory) -> bool:
     return memory.resumption.may_hold() | memory.obedience.given_up | (not memory.first_command.is_settled(device.seen))
 
@@ -260,7 +268,8 @@ def _is_estimated(device: Device, memory: Memory, finds_jobs: bool) -> bool:
 
 @inlined
 def _aim_within_reach(device: Device, reach: LaneReach) -> None:
-    device.kw = fmin(fmax(device.kw, -reach.absorb_limit_kw * device.most_spill), reach.inject_limit_kw)
+    least_kw = fmin(-reach.absorb_limit_kw * device.most_spill, fmax(device.floor_kw, -reach.absorb_limit_kw))
+    device.kw = fmin(fmax(device.kw, least_kw), reach.inject_limit_kw)
     device.kvar = fmin(fmax(device.kvar, -reach.kvar), reach.kvar)
 
 

@@ -12,6 +12,7 @@ from fairvolt.control.command.limits import Limits
 from fairvolt.control.command.next_phase import NextPhase
 from fairvolt.control.command.resumption import Resumption
 from fairvolt.control.command.stopping import Stopping
+from fairvolt.control.command.volt_watt import VoltWatt
 from fairvolt.control.inverter.curtailment import Curtailment
 from fairvolt.control.inverter.jobs import Jobs
 from fairvolt.control.inverter.lag_of_vars import LagOfVars
@@ -57,6 +58,7 @@ class Device(Lane):
     seeing: Flag  # and measuring too
     above_kwh: F32  # its floor
     below_kwh: F32  # its ceiling
+    floor_kw: F32  # the curtailment that its inverter's own curve would ask for
     kw: F32  # its command, as it takes shape
     kvar: F32
     safe_kw: Limits
@@ -111,4 +113,5 @@ class Memory(LaneState):
         self.obedience.start(settings, meter_share)
         self.resumption.start(settings)
         self.sunshine.start(settings)
+        self.volt_watt = VoltWatt(settings)
         self.curve_writer = CurveWriter(settings, has_curves=bool(rule.payload))  # a rival with no radio has none
