@@ -8,7 +8,7 @@ An order's first round only asks, but it has an empty `signed`, which takes a to
 | part | why |
 |---|---|
 | Jobs of a rank take turns, step by step | Each caller gets bytes within a tick or two, so none takes the host for silent. |
-| A step that overruns is paid for by later ticks | One answer about 8,000 devices cannot be cut short. |
+| A step that overruns is paid for by later ticks | One answer about 8,000 devices cannot be cut short. The debt is at most 0.2 s: at first it had no bound, and a tester saw that a freeze of 60 s within a step would hold up pauses for minutes. |
 | Equal questions share one answer, if it has not been begun | It is no older than any of them. 120 clients cost what one does. |
 | The JSON is written in the step | On the callers' threads it would take the interpreter from control, uncounted. |
 | A long list is sent as it is written | It needs no deadline, and a broken connection shows that nobody awaits it. |

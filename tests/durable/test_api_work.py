@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from types import SimpleNamespace
 
+import pytest
 from rigs.processes.credentials import access_to_host_0, keyring_of
 from rigs.processes.real_cluster import until
 
@@ -13,12 +14,14 @@ from fairvolt.host.api import HostApi
 from fairvolt.host.api_client import call
 from fairvolt.host.api_work import Listing, Rank, Work
 
+SPARE_S = 1 / 64  # about the least of a tick
+
 
 def timed_work():
     clock, done = SimpleNamespace(s=0), []
     work = Work(lambda: clock.s)
 
-    def add(rank, name, steps, cost_s=1):
+    def add(rank, name, steps, cost_s=SPARE_S):
         def job():
             for step in range(steps):
                 if step:
@@ -40,19 +43,29 @@ def test_a_pause_goes_first_and_readers_take_turns_with_what_is_left():
         (Rank.PAUSE, "p", 2),
     ):
         add(rank, name, steps)
-    work.do(8)
+    work.do(8 * SPARE_S)
     assert "".join(done) == "ppooabab"
 
 
 def test_readers_pay_for_their_overruns_and_orders_do_not():
     work, add, done = timed_work()
-    add(Rank.READING, "r", 99, cost_s=10)
+    add(Rank.READING, "r", 99, cost_s=10 * SPARE_S)
     for _ in range(41):
-        work.do(1)
+        work.do(SPARE_S)
     assert done == ["r"] * 5
     add(Rank.ORDER, "o", 1)
-    work.do(1)
+    work.do(SPARE_S)
     assert done[5:] == ["o"]
+
+
+@pytest.mark.parametrize("rank", Rank)
+def test_a_machine_that_was_frozen_within_a_step_soon_answers_again(rank):
+    work, add, done = timed_work()
+    add(rank, "frozen", 1, cost_s=60)
+    add(rank, "next", 1)
+    for _ in range(15):
+        work.do(SPARE_S)
+    assert done == ["frozen", "next"]
 
 
 def test_a_listing_that_nobody_awaits_is_dropped():

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from enum import IntEnum
 from typing import Any
 
+_MOST_DEBT_S = 0.2  # a longer step was frozen, not busy
 _GATHERING_S = 0.25  # so that a long answer leaves in few parts
 
 
@@ -33,8 +34,8 @@ class Work:
     def do(self, spare_s: float) -> None:
         """A step cannot be cut short, so later ticks pay for one that overruns. Orders never pay for a reader's."""
         left_s = self._do(spare_s - self._orders_debt_s, Rank.PAUSE, Rank.ORDER)
-        self._orders_debt_s = max(-left_s, 0)
-        self._readers_debt_s = max(-self._do(max(left_s, 0) - self._readers_debt_s, Rank.READING), 0)
+        self._orders_debt_s = _debt_s(left_s)
+        self._readers_debt_s = _debt_s(self._do(max(left_s, 0) - self._readers_debt_s, Rank.READING))
 
     def _do(self, spare_s: float, *ranks: Rank) -> float:
         """Returns the time that is left."""
@@ -44,6 +45,10 @@ class Work:
                 if next(job := jobs.popleft(), True) is None:
                     jobs.append(job)
         return until_s - self._clock()
+
+
+def _debt_s(left_s: float) -> float:
+    return min(max(-left_s, 0), _MOST_DEBT_S)
 
 
 class Listing:
