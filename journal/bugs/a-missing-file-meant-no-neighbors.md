@@ -6,5 +6,6 @@
 
 **Fix.** The box's own answer names its planned neighbors, and `install` takes those too. A refusal would also have been safe, but the manual allows such folders.
 The other reader of that list, `revoke`, errs to the safe side with an empty one.
+A folder may have lost `installed.json` too. So a box that is told its witnesses also keeps those of the copy beside its settings, if that has outlasted its data.
 
-**Test.** `office/test_briefing.py::test_a_folder_without_a_boxs_file_names_the_same_witnesses`.
+**Test.** The last of `durable/test_taking_new_witnesses.py`, and `office/test_briefing.py::test_a_folder_without_a_boxs_file_names_the_same_witnesses`.

@@ -83,3 +83,14 @@ def test_only_the_very_list_that_the_last_release_wrote_is_an_old_one(street, tm
     assert started().has_old_list == is_old
     street.switch_on(NEW)
     assert street.starts_again_within(5) and not started().has_old_list
+
+
+def test_on_a_lost_disk_it_keeps_the_witnesses_that_it_had_though_the_office_knows_of_none(street, tmp_path):
+    (data := tmp_path / "empty").mkdir()
+    (tmp_path / f"box-{witnessing.FILE_NAME}").write_text(json.dumps({"format": 1, "witnesses": [NEW]}))
+    planned = Planned([Neighbor(NEW, ("127.0.0.1", NEW))])
+    keyring = SimpleNamespace(first_start=SimpleNamespace(witnesses=()))
+    street._box = witnessing.Witnessing(planned, data, tmp_path / "box.toml", keyring, is_sure=False)
+    street._node.registry.is_blank = True
+    assert street.starts_again_within(5)
+    assert json.loads((data / witnessing.FILE_NAME).read_text())["witnesses"] == [NEW]

@@ -47,8 +47,8 @@ class Witnessing:
         self._path, self._keyring, self._planned = data / FILE_NAME, keyring, {id_ for id_, _ in planned.neighbors}
         self._copy_path = file and file.with_name(f"{file.stem}-{FILE_NAME}")  # so that either may be old
         found = _stored(self._path)
-        copy = _stored(self._copy_path) if found and self._copy_path else None
-        self._stored = found.witnesses.union(copy.witnesses if copy else ()) if found else None
+        self._copied = copy.witnesses if self._copy_path and (copy := _stored(self._copy_path)) else set()
+        self._stored = found.witnesses | self._copied if found else None
         self.has_old_list = bool(found and found.is_old and found.witnesses == self._stored)
         self._own = self._planned if self._stored is None else self._planned & self._stored
         self.settings = replace(planned, neighbors=[each for each in planned.neighbors if each.id in self._own])
@@ -90,7 +90,7 @@ class Witnessing:
         if word and is_waiting:
             self._due_s = min(self._due_s, now_s + _ANSWERING_S)
             heard = {each for each in self._planned if link.heard_s(each) > -math.inf}
-            return now_s >= self._due_s and self._store({*word.witnesses} | heard)
+            return now_s >= self._due_s and self._store({*word.witnesses} | heard | self._copied)
         is_busy = registry.has_requests or node.engager.mode in ("probing", "releasing")
         is_at_leisure = registry.is_current and not is_busy
         is_due = (
