@@ -7,6 +7,8 @@ from drill_agents import Street
 from orders.test_order_facts import KEY
 from rigs.drills.agent_links import LinkedStreet
 
+from fairvolt.agent.controller import AgentNode
+from fairvolt.agent.standby import Standby
 from fairvolt.control.orders.signatures import public_key_of
 from fairvolt.host.order_desk import parse_orders
 from fairvolt.operator.giving import Giving
@@ -36,6 +38,7 @@ def give(street, kind, **fields):
         giving.take([box._node.take_orders(parse_orders(giving.message), {f"{at}": at}) for at, box in boxes.items()])
         street.run(1.5)
     assert giving.answer["status"] == "acknowledged"
+    return giving.answer
 
 
 def shares(box):
@@ -72,3 +75,12 @@ def test_on_a_lost_disk_it_keeps_to_its_records_limit_until_it_has_its_neighbors
     facts.admits = admits
     street.run(30, lambda: seen.add(shares(box)))
     assert shares(box) == ((1, 1, 1) if has_ended else (0.4, 0.4, 0.4)) and len(seen) == 2 + has_ended
+
+
+@pytest.mark.parametrize("can_cap", [False, True])
+def test_a_box_that_is_yet_to_store_a_limit_is_not_said_to_keep_to_it(street, monkeypatch, can_cap):
+    monkeypatch.setattr(AgentNode, "_drives", True)
+    monkeypatch.setattr(Standby, "can_cap_a_limit", can_cap)
+    street.latest[0]._driver.keeps_to = lambda share: share == 1
+    answer = give(street, "limit", id="usual", share=0.4, standing=True)
+    assert (answer["not_yet"], answer["cannot_limit"]) == ((["0"], []) if can_cap else ([], ["0"]))

@@ -17,6 +17,7 @@ from fairvolt.agent.terminal import Terminal
 from fairvolt.agent.var_sign import var_sign
 from fairvolt.control.mesh.census import Census
 from fairvolt.control.node import Node, Output
+from fairvolt.control.orders.order import Order as ZoneOrder
 from fairvolt.control.orders.order import is_limit, order_in
 from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.rating import METER_SHARE
@@ -178,11 +179,17 @@ class AgentNode(HostedNode):
         answer = super().take_orders(request, ids)
         for state in answer.get("devices", ()) if self._settings.controller["kind"][0] == SOLAR else ():
             state["cannot_limit"] = self._cannot_limit(request)
+            if not (state["cannot_limit"] or self._driver.keeps_to(self._driver.limit_wanted)):
+                state["in_force"] = [id_ for id_ in state["in_force"] if id_ not in self._awaiting_cap(request)]
             state["only_watches"] = self.registry.is_current and self.engager.mode == "watching"
         return answer
 
+    def _awaiting_cap(self, request: OrderRequest) -> list[str]:
+        """The ids of the limits that only a cap can hold. Its witnesses must first store that."""
+        return [f"{limit.id:08x}" for limit in _limits_in(request) if limit.share == self._driver.limit_wanted]
+
     def _cannot_limit(self, request: OrderRequest) -> bool:
-        limits = [order for order in map(order_in, filter(is_limit, request.facts)) if order and not order.ended]
+        limits = _limits_in(request)
         if all(limit.share == 1 for limit in limits):
             return False
         driver, is_in_hand = self._driver, self._drives or (self._has_let_go and self.lease is not None)
@@ -324,6 +331,10 @@ class AgentNode(HostedNode):
         if obeyed and followed_s >= _FOLLOWING_LAGS * own["lag_s"]:  # a meter that is off never shows the set-point
             self.core.note_taken(_ROW)
         return self.terminal.measure(tick, reading, driven and not handed_back, record, version * obeyed)
+
+
+def _limits_in(request: OrderRequest) -> list[ZoneOrder]:
+    return [order for order in map(order_in, filter(is_limit, request.facts)) if order and not order.ended]
 
 
 def _most_scale(own: np.void, nameplate: Rating) -> float:
