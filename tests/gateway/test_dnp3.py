@@ -87,7 +87,7 @@ def test_a_control_that_has_waited_through_a_freeze_is_not_carried_out(monkeypat
     from fairvolt.gateway import dnp3
 
     clock, given = SimpleNamespace(s=0), []
-    monkeypatch.setattr(dnp3, "time", SimpleNamespace(monotonic=lambda: clock.s))
+    monkeypatch.setattr(dnp3, "time", SimpleNamespace(monotonic=lambda: clock.s, time=lambda: clock.s))
 
     def carry_out(_source, plans, timeout_s):
         given.extend(plans)
@@ -151,7 +151,7 @@ def test_a_limit_and_a_pause_move_a_street_of_agents_while_the_gateway_is_killed
         assert boxes.operate("engage", "--all", "--at-once", "4")[0] == 0
         boxes.plant.source_pu, port = 1.05, free_port()
         text = f'cluster = "out"\nkey = "{personal_key(boxes.out)}"\n[dnp3]\nlisten = "127.0.0.1:{port}"\n'
-        (settings := tmp_path / "gateway.toml").write_text(f"{text}controls = true\nconfirm_s = 30")
+        (settings := tmp_path / "gateway.toml").write_text(f"{text}controls = true\nconfirm_s = 30\nlimit_for_s = 3000")
         gateway, master = start(log := tmp_path / "log", "gateway", settings), held.enter_context(masters())(port)
 
         def restarted():
@@ -199,7 +199,9 @@ def test_through_one_box_a_master_limits_pauses_and_resumes_a_road(tmp_path):
             states = mesh.truth().values()
             return all(sorted(order["order"] for order in state.get("orders", ())) == [*kinds] for state in states)
 
-        assert master.limit(40) == master.limit(40) == master.switch("LATCH_ON") == "SUCCESS"
+        assert master.limit(40) == "DOWNSTREAM_FAIL"  # its boxes only watch
+        until(lambda: all_have("limit"))
+        assert master.limit(100) == master.limit(100) == master.switch("LATCH_ON") == "SUCCESS"
         until(lambda: all_have("limit", "pause"))
         assert master.switch("LATCH_OFF") == "SUCCESS"
         until(lambda: all_have("limit"))

@@ -1,6 +1,7 @@
 """A control that has failed may land all the same. It must not undo a later one that is confirmed."""
 
 import math
+import threading
 import time
 from functools import partial
 from types import SimpleNamespace
@@ -26,7 +27,7 @@ PAUSE = partial(set_points.pause, 0)
 
 
 def limit(share, confirm_s=0):
-    return partial(set_points.limit, share, None, confirm_s)
+    return partial(set_points.limit, share, None, 0, confirm_s)
 
 
 class Street(Machines):
@@ -107,12 +108,12 @@ def test_a_latching_off_is_not_confirmed_by_boxes_that_are_still_starting(street
     assert street.control(set_points.resume, 2) == Outcome.UNCONFIRMED
 
 
-def test_it_tells_why_a_zone_takes_no_orders_until_it_does_again(street):
+def test_it_tells_why_a_zone_takes_no_orders_until_it_does_again(street, monkeypatch):
+    monkeypatch.setattr(desk, "_CHECK_S", 0)
     street.silent = {*street.all}
-    street.desk.check([ZONE])
-    assert until(lambda: street.desk.troubles) == {ZONE: "it is silent"}
+    assert until(lambda: street.desk.check([ZONE], []) or street.desk.troubles) == {ZONE: "it is silent"}
     street.silent = set()
-    until(lambda: street.desk.check([]) or not street.desk.troubles)
+    until(lambda: street.desk.check([ZONE], []) or not street.desk.troubles)
 
 
 def test_a_limit_that_no_pv_system_can_follow_is_not_confirmed(street):
@@ -131,12 +132,33 @@ def test_it_counts_the_boxes_that_are_installed_by_now(street):
         assert all(street.held[box] for box in street.all[:count])
 
 
+@pytest.mark.parametrize("is_the_same", [True, False])
+def test_a_limit_that_is_outrun_is_confirmed_only_if_the_later_one_is_the_same_control(street, is_the_same):
+    other, tell = Desk(street.folder, personal_key(street.folder.path, "other")), street.desk.client.tell
+    later = {"order": "limit", "id": set_points.SOURCE.name_for(), "share": 0.3 if is_the_same else 0}
+    outcomes, lock = [], threading.Lock()
+
+    def tell_late(host, path, message, *more, **named):
+        with lock:
+            if message.get("signed") and not outcomes:
+                time.sleep(0.01)  # dates are in ms
+                outcomes.append(other.give(set_points.SOURCE, ZONE, later, None))
+        return tell(host, path, message, *more, **named)
+
+    street.desk.client.tell = tell_late
+    assert street.control(limit(0.3, LONG_S)) == (Outcome.ACKNOWLEDGED if is_the_same else Outcome.REFUSED)
+    assert [each.name for each in street.in_force()] == [later["id"]]
+
+
 def test_a_renewed_set_point_lasts_for_its_whole_length(street):
     for _ in range(3):
         began_s = time.time()
-        assert street.control(partial(set_points.limit, 0.2, 1000, LONG_S)) == Outcome.ACKNOWLEDGED
+        assert street.control(partial(set_points.limit, 0.2, 1000, began_s, LONG_S)) == Outcome.ACKNOWLEDGED
         assert [each.until_s > began_s + 999.8 for each in street.in_force()] == [True]
         time.sleep(0.3)
+    (last,) = street.in_force()  # the same control reaches a second gateway
+    assert street.control(partial(set_points.limit, 0.2, 1000, began_s, LONG_S)) == Outcome.ACKNOWLEDGED
+    assert [each.id for each in street.in_force()] == [last.id]
 
 
 def test_a_latching_off_ends_the_pauses_of_gateways_and_of_no_person(street):

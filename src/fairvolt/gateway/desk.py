@@ -16,7 +16,7 @@ from fairvolt.host.order_desk import ENDED
 from fairvolt.keys.signer import Signer
 from fairvolt.logs import log
 from fairvolt.operator.client import PAUSE_S, Client
-from fairvolt.operator.giving import Giving
+from fairvolt.operator.giving import SUPERSEDED, Giving
 from fairvolt.operator.log import Json
 from fairvolt.operator.order_list import view_zones
 from fairvolt.operator.ordering import give_all_by_hand
@@ -29,7 +29,7 @@ from fairvolt.wire.zones import Zone
 _MOST_THREADS = 1024  # each ends with its deadline, and none must wait for another
 _NAMED = ("cannot_limit", "unreached")
 _LOGS = ".jsonl", ".log"
-_LOOK_S, _CHECK_S = 0.02, 10.0
+_LOOK_S, _CHECK_S, _MESH_CHECK_S = 0.02, 10.0, 60.0
 _TIMEOUT_S, _MESH_TIMEOUT_S = 10.0, 120.0  # through one box, a zone of 300 takes up to 74 s to confirm
 
 
@@ -81,7 +81,7 @@ class Desk:
         self._follow_files()
         self._last: dict[tuple[Source, str], tuple[Giving, Future[list[Json]]]] = {}  # by zone too
         self.troubles: dict[str, str] = {}  # why a zone takes no orders at present
-        self._check_s, self._checking = 0.0, self._pool.submit(self._listed, ())
+        self._check_s, self._checking = 0.0, self._pool.submit(self._follow_files)
 
     @property
     def client(self) -> Client:
@@ -105,14 +105,17 @@ class Desk:
     def look(self, zone: str) -> Listing:
         return self._listed([zone])[zone]
 
-    def check(self, doubtful: Iterable[str]) -> None:
-        """Keeps `troubles` up to date while no orders are given. It does not wait."""
+    def check(self, zones: Sequence[str], doubtful: Iterable[str]) -> None:
+        """Keeps `troubles` up to date while no orders are given. One sound zone shows whether its key is still good."""
+
+        def work(names: set[str]) -> None:
+            if any(each.refusal and each.is_blind for each in self._listed(names).values()):
+                self._listed({*zones} - names)
+
         if time.monotonic() >= self._check_s and self._checking.done():
-            names = {*self.troubles, *(() if self.is_through_a_box else doubtful)}
-            self._check_s, self._checking = (
-                time.monotonic() + _CHECK_S * bool(names),
-                self._pool.submit(self._listed, names),
-            )
+            self._check_s = time.monotonic() + (_MESH_CHECK_S if self.is_through_a_box else _CHECK_S)
+            unasked = () if self.is_through_a_box else (*doubtful, *[*filter(self.has_devices, zones)][:1])
+            self._checking = self._pool.submit(work, {*self.troubles, *unasked})
 
     def give(self, source: Source, zone: str, fields: Json, basis: Listing | None) -> Outcome:
         """With a `basis`, only if the zone still has the limits of that listing."""
@@ -152,6 +155,7 @@ class Desk:
         # An earlier order that is still on its way could land after this one, and undo it.
         while any(self._is_unsettled(source, name) for name in plans) and time.monotonic() < deadline_s:
             time.sleep(_LOOK_S)
+        outrun = set[str]()  # by a later limit, which is no failure if another gateway has had the same control
         while plans:
             listings = self._listed(plans, is_urgent=True)
             planned = {name: plan(self.owner(source), listings[name]) for name, plan in plans.items()}
@@ -167,6 +171,8 @@ class Desk:
                     yield name, Outcome.REFUSED, {"problem": listing.refusal}
                 elif listing.is_blind or (listing.why_partial and not fields):
                     waiting[name] = plans[name]  # with no machine's word, a plan would come to an id that was used
+                elif fields and name in outrun and all(fields["id"] != each.name for each in listing.orders):
+                    yield name, Outcome.REFUSED, fields | {"problem": SUPERSEDED}
                 elif fields:
                     ready[name] = fields
                 else:
@@ -174,12 +180,16 @@ class Desk:
             for name, outcome, detail in self._give(source, ready, deadline_s):
                 is_outdated = outcome == Outcome.REFUSED and detail["problem"] == ENDED  # a repeat may find a better id
                 may_have_more = outcome == Outcome.ACKNOWLEDGED and "ends" in detail  # pauses, on a silent machine
-                if listings[name].why_partial and (is_outdated or may_have_more):
+                if detail.get("problem") == SUPERSEDED:
+                    outrun.add(name)
+                    waiting[name] = plans[name]
+                elif listings[name].why_partial and (is_outdated or may_have_more):
                     waiting[name] = plans[name]
                 else:
                     yield name, outcome, detail
             if time.monotonic() + PAUSE_S >= deadline_s:
-                yield from ((name, Outcome.UNCONFIRMED, {"problem": listings[name].why_partial}) for name in waiting)
+                for name in waiting:
+                    yield name, Outcome.UNCONFIRMED, {"problem": listings[name].why_partial or SUPERSEDED}
                 return
             if plans := waiting:
                 time.sleep(PAUSE_S)
@@ -241,8 +251,9 @@ class Desk:
             if any(each.refusal and each.why_partial for each in listings.values()):
                 self._edition = None  # a rotation writes several files, so they may have been read too early
                 listings = self._ask(names, is_urgent)
-        except (InputError, OSError) as error:
-            listings = dict.fromkeys(names, Listing((), time.time(), why_partial=str(error), is_blind=True))
+        except Exception as error:  # whatever it is, the control room must see that no orders get through
+            why = str(error) or repr(error)
+            listings = dict.fromkeys(names, Listing((), time.time(), why_partial=why, is_blind=True))
         for name, listing in listings.items():
             if not (is_urgent and self.is_through_a_box):
                 self._note_trouble(name, listing.why_partial)

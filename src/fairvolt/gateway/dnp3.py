@@ -187,7 +187,7 @@ class _Controls:
         if isinstance(command, AnalogOutput):
             if not 0 <= command.value <= 100:
                 return CommandStatus.OUT_OF_RANGE
-            verb, plan = "limit", partial(set_points.limit, command.value / 100, limit_for_s, confirm_s)
+            verb, plan = "limit", partial(set_points.limit, command.value / 100, limit_for_s, time.time(), confirm_s)
         elif (code := (command.operation, command.trip_close)) in _SWITCHINGS and command.count == 1:
             verb, plan = (
                 ("pause", partial(set_points.pause, confirm_s)) if _SWITCHINGS[code] else ("resume", set_points.resume)

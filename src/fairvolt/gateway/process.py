@@ -80,7 +80,7 @@ def serve(settings: Settings, is_stopped: Callable[[], bool]) -> None:
             due_s = time.monotonic() + settings.poll_s
             readings.poll()
             if desk:
-                desk.check([name for name, each in readings.latest().items() if each.quality != Quality.GOOD])
+                desk.check([*zones], [name for name, each in readings.latest().items() if each.quality != Quality.GOOD])
             for link in links:
                 link.publish()
             while time.monotonic() < due_s and not is_stopped():

@@ -12,7 +12,7 @@ from fairvolt.scenario.order_events import MOST_RESUMED
 SOURCE = Source("gateway:dnp3", "scada")
 
 _MOST_PAUSES = MOST_RESUMED // 2  # so that one latching off ends them all, however often a master has repeated itself
-_DAY_S = 86_400
+_DAY_S, _SAME_S = 86_400, 0.1
 
 
 def pause(confirm_s: float, owner: Owner, listing: Listing) -> Json:
@@ -29,14 +29,19 @@ def resume(owner: Owner, listing: Listing) -> Json | None:
     return {"order": "resume", "id": SOURCE.prefix, "ends": ids} if ids else None
 
 
-def limit(share: float, for_s: float | None, confirm_s: float, owner: Owner, listing: Listing) -> Json:
-    fields, earlier = {"order": "limit", "share": (share := round(share, 4))}, listing.of_kind(OrderKind.LIMIT)
-    if for_s:  # an earlier one would lapse too soon
-        return fields | {"for_s": for_s, "id": _successor(earlier, listing.now_s, share)}
+def limit(share: float, for_s: float | None, asked_s: float, confirm_s: float, owner: Owner, listing: Listing) -> Json:
+    """One that lapses must last `for_s` from `asked_s`. Only another gateway's order for the same control does."""
+    fields = {"order": "limit", "share": (share := round(share, 4))} | ({"for_s": for_s} if for_s else {})
+    earlier = listing.of_kind(OrderKind.LIMIT)
     for own in filter(owner.owns, earlier):
-        if own.binds and (own.share, own.until_s) == (share, math.inf) and _may_repeat(own, listing, confirm_s):
+        is_as_long = own.until_s == math.inf
+        if for_s:
+            is_as_long = asked_s - _SAME_S <= own.until_s - for_s - listing.error_s <= listing.now_s + _SAME_S
+        if own.binds and own.share == share and is_as_long and _may_repeat(own, listing, confirm_s):
             return fields | {"id": own.name}
-    return fields | {"id": _successor(earlier, listing.now_s // _DAY_S, share)}
+    # A silent machine may hold an earlier one that the same list has led to.
+    period = listing.now_s // (1 if for_s and listing.may_be_undone else _DAY_S)
+    return fields | {"id": _successor(earlier, period, share)}
 
 
 def _own(kind: OrderKind, owner: Owner, listing: Listing) -> list[Held]:

@@ -19,7 +19,7 @@ from fairvolt.gateway.readings import Readings
 from fairvolt.gateway.settings import Ieee2030Settings
 from fairvolt.logs import log
 
-_TURN_S, _POLL_AGAIN_S, _RETRY_S = 0.25, 1.0, 10.0
+_TURN_S, _POLL_AGAIN_S, _CONFIRMING_S, _RETRY_S = 0.25, 1.0, 3.0, 10.0
 _ZONES_AT_ONCE, _RESPONSES_AT_ONCE = 16, 8
 _MOST_REFUSALS = 3  # of one response
 
@@ -88,7 +88,7 @@ class Client:
 
     @property
     def _retry_s(self) -> float:
-        return min(self._settings.poll_s or max(self._server.poll_s, 1), _RETRY_S)
+        return min(self._settings.poll_s or self._server.poll_s or _RETRY_S, _RETRY_S)
 
     @property
     def _now_s(self) -> float:
@@ -98,7 +98,7 @@ class Client:
         usual_s = self._settings.poll_s or max(self._server.poll_s, 1)
         if any(each.needs_a_poll for each in self._steerings.values()):
             return min(usual_s, _POLL_AGAIN_S)
-        return self._retry_s if self._server.may_have_lost_a_default else usual_s
+        return min(usual_s, _CONFIRMING_S) if self._server.may_have_lost_a_default else usual_s
 
     async def _poll(self) -> None:
         self._schedule = await self._server.schedule()

@@ -39,16 +39,14 @@ class Accounts:
 
     def __init__(self) -> None:
         self.by_mrid: dict[str, Account] = {}
-        self._zones = set[str]()
 
     def take(self, schedule: Schedule, zones: set[str], now_s: float) -> None:
         """With the zones in which controls are followed."""
-        self._zones = zones
         listed: dict[str, Account] = {}
         for program in schedule.programs:
             for control in program.controls:
                 own = listed.setdefault(control.mrid, Account(control, set()))
-                own.zones.update(zone for zone in program.zones if zone in self._zones)
+                own.zones.update(zone for zone in program.zones if zone in zones)
                 if program.zones and not own.control.is_supported:  # what is supported depends on the settings
                     own.control = control
         for mrid, account in [*self.by_mrid.items()]:
@@ -63,13 +61,13 @@ class Accounts:
 
     def update(self, schedule: Schedule, agreements: Mapping[str, Agreement], now_s: float) -> None:
         current = {zone: each for zone, each in agreements.items() if each.wanted == schedule.wanted(zone, now_s)}
-        pieces = defaultdict[str, list[tuple[str, Piece]]](list)
-        for zone in self._zones:
-            for piece in schedule.pieces(zone, now_s):
+        pieces, winners = defaultdict[str, list[tuple[str, Piece]]](list), schedule.winners(now_s)
+        for zone, agreement in current.items():
+            for piece in agreement.wanted.pieces:
                 for mrid in piece.mrids:
                     pieces[mrid].append((zone, piece))
         for mrid, account in self.by_mrid.items():
-            for response in _responses_to(account, pieces[mrid], current, now_s):
+            for response in _responses_to(account, pieces[mrid] if mrid in winners else None, current, now_s):
                 if response != Response.RECEIVED:
                     account.is_running = response == Response.STARTED
                 if response not in account.said:
@@ -78,8 +76,9 @@ class Accounts:
 
 
 def _responses_to(
-    account: Account, pieces: Sequence[tuple[str, Piece]], agreements: Mapping[str, Agreement], now_s: float
+    account: Account, pieces: Sequence[tuple[str, Piece]] | None, agreements: Mapping[str, Agreement], now_s: float
 ) -> list[Response]:
+    """With its `pieces` that are due to be ordered, and their zones. None if it has none left at all."""
     control, is_cancelled = account.control, account.control.standing == Standing.CANCELLED
     if control.end_s <= now_s:
         return [Response.CANCELLED if is_cancelled else Response.COMPLETED] * account.is_running
@@ -87,13 +86,13 @@ def _responses_to(
         return [Response.NOT_APPLICABLE]
     if not control.is_supported:
         return [Response.NOT_SUPPORTED]
-    if not all(zone in agreements for zone in account.zones):
+    if not account.zones <= agreements.keys():
         return []
-    if not pieces:
+    if pieces is None:
         is_over = all(agreements[zone].is_clean for zone in account.zones)
         account.is_running &= is_cancelled
         return [Response.CANCELLED if is_cancelled else Response.SUPERSEDED] * is_over
-    due = [(agreements[zone], piece) for zone, piece in pieces if piece in agreements[zone].wanted.pieces]
+    due = [(agreements[zone], piece) for zone, piece in pieces]
     if any(piece in agreement.overridden for agreement, piece in due):
         return [Response.OVERRIDDEN]
     running = [piece in agreement.in_force for agreement, piece in due if piece.start_s <= now_s]

@@ -1,8 +1,10 @@
 """From a server's programs to the limits that each zone should hold. Times are on the server's clock."""
 
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from enum import Enum, auto
+from functools import cache, lru_cache
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -61,25 +63,36 @@ class Schedule:
     def __init__(self, programs: Sequence[Program], asked_s: float, lead_s: float = 0, is_whole: bool = True) -> None:
         """The poll began at `asked_s`, on the monotonic clock. The server's clock is `lead_s` ahead of this one."""
         self.programs, self.asked_s, self.lead_s, self.is_whole = programs, asked_s, lead_s, is_whole
-        self._pieces: dict[tuple[int, ...], list[Piece]] = {}  # by the places of a zone's programs
+        self._places = defaultdict[str, tuple[int, ...]](tuple)  # of each zone's programs
+        for at, program in enumerate(programs):
+            for zone in program.zones:
+                self._places[zone] += (at,)
+        # Many zones have the same programs, and all times are whole seconds.
+        self._all_pieces = cache(lambda places: _pieces_of([programs[at] for at in places]))
+        self._outlook = lru_cache(2 * len(self._places))(self._outlook_at)
 
-    def pieces(self, zone: str, now_s: float) -> list[Piece]:
+    def pieces(self, zone: str, now_s: float) -> tuple[Piece, ...]:
         """Those that have not ended, in order of time."""
-        places = tuple(at for at, program in enumerate(self.programs) if zone in program.zones)
-        if places not in self._pieces:
-            self._pieces[places] = _pieces_of([self.programs[at] for at in places])
-        latest_s = (now_s // _RENEWED_S + 2) * _RENEWED_S
-        return [
-            piece._replace(end_s=latest_s) if piece.start_s < latest_s < piece.end_s else piece
-            for piece in self._pieces[places]
-            if piece.end_s > now_s
-        ]
+        return self._outlook(self._places[zone], int(now_s))[0]
 
     def wanted(self, zone: str, now_s: float) -> Wanted:
         """Pieces are ordered ahead, so that they begin and end on time whatever becomes of the gateway."""
-        due = (piece for piece in self.pieces(zone, now_s)[:MOST_AHEAD] if piece.start_s < now_s + _LONGEST_AHEAD_S)
-        defaults = _defaults_of(program for program in self.programs if zone in program.zones)
-        return Wanted(tuple(due), min(defaults.values(), default=None))
+        return self._outlook(self._places[zone], int(now_s))[1]
+
+    def winners(self, now_s: float) -> set[str]:
+        """The controls that have a piece left in any zone."""
+        outlooks = (self._outlook(places, int(now_s)) for places in {*self._places.values()})
+        return {mrid for pieces, _ in outlooks for piece in pieces for mrid in piece.mrids}
+
+    def _outlook_at(self, places: tuple[int, ...], now_s: int) -> tuple[tuple[Piece, ...], Wanted]:
+        latest_s = (now_s // _RENEWED_S + 2) * _RENEWED_S
+        pieces = tuple(
+            piece._replace(end_s=latest_s) if piece.start_s < latest_s < piece.end_s else piece
+            for piece in self._all_pieces(places)
+            if piece.end_s > now_s
+        )
+        due = tuple(piece for piece in pieces[:MOST_AHEAD] if piece.start_s < now_s + _LONGEST_AHEAD_S)
+        return pieces, Wanted(due, min(_defaults_of(self.programs[at] for at in places).values(), default=None))
 
 
 def _pieces_of(programs: Sequence[Program]) -> list[Piece]:

@@ -9,7 +9,7 @@ from fairvolt.gateway.ieee2030_5.schedule import MOST_AHEAD, Schedule
 from fairvolt.gateway.ownership import Source
 from fairvolt.gateway.readings import Quality, Reading
 
-_LOOK_AGAIN_S, _RETRY_S = 60.0, 1.0
+_LOOK_AGAIN_S, _RETRY_S, _MESH_RETRY_S = 60.0, 1.0, 10.0
 _MOST_IN_A_ROW = 2 * MOST_AHEAD  # turns with orders. A zone that needs more does not keep what it is given
 _BATCH_S = SOON_S / 2  # after that, something else may be due soon
 
@@ -37,11 +37,15 @@ class Steering:
         return time.monotonic() >= self._due_s
 
     def take_turn(self) -> None:
-        wait_s, self._doubted = _RETRY_S, None
+        wait_s, self._doubted = self._retry_s, None
         try:
             wait_s = self._turn()
         finally:
             self._due_s = time.monotonic() + wait_s
+
+    @property
+    def _retry_s(self) -> float:
+        return _MESH_RETRY_S if self._desk.is_through_a_box else _RETRY_S
 
     def _turn(self) -> float:
         """Returns how long the next may wait."""
@@ -50,7 +54,7 @@ class Steering:
         # Hosts that are too few to list their orders are too few to acknowledge one. Boxes may not be.
         if listing.is_blind or (listing.why_partial and not self._desk.client.has_agents):
             self.agreement = None
-            return _RETRY_S
+            return self._retry_s
         turn = self._follower.decide(schedule, listing, self._desk.owner(self._source), looked_s)
         self.agreement, self._doubted = turn.agreement, schedule if turn.is_in_doubt else None
         for order in turn.orders:
@@ -60,7 +64,7 @@ class Steering:
                 break
             self._follower.note(order, is_acknowledged, outcome == Outcome.ACKNOWLEDGED, schedule)
             if not is_acknowledged:
-                return _RETRY_S
+                return self._retry_s
             latest, now_s = self._schedule(), time.time() + schedule.lead_s
             if time.monotonic() > looked_s + _BATCH_S or latest.wanted(self._zone, now_s) != turn.agreement.wanted:
                 break
