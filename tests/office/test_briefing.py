@@ -8,6 +8,7 @@ from rigs.processes.keyed_machines import Machines
 
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.orders.signatures import signed
+from fairvolt.host.api_client import call
 from fairvolt.host.api_server import Reply
 from fairvolt.operator import installing, keeping_keys
 from fairvolt.wire.installed import Installed, read_installed, write_installed
@@ -20,6 +21,7 @@ class Pilot(Machines):
 
     def __init__(self, path):
         self.held, self.full = {number: set() for number in range(EARLIER + NEW)}, set()
+        self.posted = []
         super().__init__(path, boxes=[EARLIER + NEW])
         self.answer, self.new = self._answer, self.all[EARLIER:]
         earlier = frozenset(f"roof{number}" for number in range(EARLIER))
@@ -31,6 +33,7 @@ class Pilot(Machines):
         self.keyrings[box].peers = self.theirs.keys.neighbors(box)
 
     def _answer(self, box, path, message):
+        self.posted.append(message)
         (held := self.held[box.number]).update(message.get("signed", ()))
         state = {"device": f"roof{box.number}", "host": box.number, "running": True}
         state["saved"] = box.number not in self.full or not message.get("signed")
@@ -81,6 +84,15 @@ def test_nor_before_it_has_saved_them_all(pilot):
     pauses, pilot.full = pilot.pause(range(3), count=60), {EARLIER}
     assert [*map(bool, pilot.install())] == [False, True]
     assert pilot.held[EARLIER + 1] == pauses and read_installed(pilot.folder.path).unbriefed == {f"roof{EARLIER}"}
+
+
+def test_a_shifted_limit_is_passed_on_and_nobody_else_may_do_that(pilot):
+    limit = Order(0, 1, OrderKind.LIMIT, 0, 0)._replace(shift_s=3600)
+    text = signed(limit.fact(), pilot.folder.operator_key()).encode().hex()
+    pilot.held[0].add(text)
+    assert all(pilot.install())
+    assert (message := {"zone": 0, "passed_on": True, "signed": [text]}) in pilot.posted
+    assert call(pilot.new[0].address, pilot.access(), "/v1/orders", message, 30)[0] == 403
 
 
 def test_boxes_that_stay_down_can_be_done_without(pilot, capsys):

@@ -9,7 +9,8 @@ from rigs.drills.agent_links import LinkedStreet
 
 from fairvolt.agent.controller import AgentNode
 from fairvolt.agent.standby import Standby
-from fairvolt.control.orders.signatures import public_key_of
+from fairvolt.control.orders.order import Order, OrderKind
+from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.host.order_desk import parse_orders
 from fairvolt.operator.giving import Giving
 from fairvolt.units import SOLAR
@@ -84,3 +85,11 @@ def test_a_box_that_is_yet_to_store_a_limit_is_not_said_to_keep_to_it(street, mo
     street.latest[0]._driver.keeps_to = lambda share: share == 1
     answer = give(street, "limit", id="usual", share=0.4, standing=True)
     assert (answer["not_yet"], answer["cannot_limit"]) == ((["0"], []) if can_cap else ([], ["0"]))
+
+
+def test_a_box_that_holds_no_limit_takes_a_shifted_one_only_if_it_is_passed_on(street):
+    node = street.latest[0]._node
+    limit = Order(int(node.fleet.settings["zone"][0]), 1, OrderKind.LIMIT, 0, 0)._replace(shift_s=3600)
+    message = {"zone": limit.zone, "signed": [signed(limit.fact(), KEY).encode().hex()]}
+    answers = [node.take_orders(parse_orders(message | more), {"0": 0}) for more in ({}, {"passed_on": True})]
+    assert [answer.get("signed") for answer in answers] == [None, message["signed"]]

@@ -19,7 +19,7 @@ from fairvolt.host.api_messages import (
     refuse_unknown_fields,
 )
 from fairvolt.host.api_verbs import why_out_of_scope
-from fairvolt.host.order_desk import is_pause, parse_orders, parse_zones
+from fairvolt.host.order_desk import OrderRequest, is_pause, parse_orders, parse_zones
 from fairvolt.keys.badge import Badge, Right, bearer_of
 from fairvolt.keys.credential import credential_in
 from fairvolt.keys.first_start import signed_first_start
@@ -70,7 +70,10 @@ def judge(
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the key of {badge.name} {why}")
     # Authors are checked only here. An order that a machine has taken stays in force, whatever becomes of its author.
     # So whoever holds operator-key may bring a new box all that its zone holds.
-    orders = () if badge.serial == LAST_SERIAL else _orders_in(request)
+    asked = [] if badge.serial == LAST_SERIAL else _orders_in(request)
+    if any(each.is_passed_on for each in asked):
+        return Entry(badge.name, HTTPStatus.FORBIDDEN, "only the holder of operator-key may pass orders on")
+    orders = [fact for each in asked for fact in each.facts]
     authors = [*filter(None, map(author_of, orders))]
     if own.lineage and not all(is_authorized(order, own.trusted) for order in orders):
         return Entry(badge.name, HTTPStatus.FORBIDDEN, "the order is not signed under the present operator-key")
@@ -124,12 +127,11 @@ def revocations_told(answer: dict[str, Any], authority: bytes) -> list[Fact]:
         raise ValueError from error
 
 
-def _orders_in(request: HttpRequest) -> tuple[Fact, ...]:
+def _orders_in(request: HttpRequest) -> list[OrderRequest]:
     with suppress(InputError):
         if request.path == ORDERS_PATH and request.body:
-            asked = parse_zones(message) if "zones" in (message := request.json_object()) else [parse_orders(message)]
-            return tuple(fact for each in asked for fact in each.facts)
-    return ()
+            return parse_zones(message) if "zones" in (message := request.json_object()) else [parse_orders(message)]
+    return []
 
 
 def _asks_for_orders(request: HttpRequest) -> bool:

@@ -24,6 +24,7 @@ class OrderRequest(NamedTuple):
     via: str | None  # the only controller to be told; the others hear it by radio
     is_brief: bool = False  # controllers whose states are alike share one, which names the others
     is_giving: bool = False  # it has a list of `signed` orders, even if that is empty as yet
+    is_passed_on: bool = False  # from machines that hold them, by the holder of operator-key
 
     @property
     def has_pause(self) -> bool:
@@ -44,16 +45,15 @@ def answer_news(node: Node) -> dict[str, Any]:
 
 
 def parse_orders(message: Mapping[str, Any]) -> OrderRequest:
-    refuse_unknown_fields(message, {"zone", "signed", "device"})
+    refuse_unknown_fields(message, {"zone", "signed", "device", "passed_on"})
     if type(zone := message.get("zone")) is not int or not 0 <= zone < 2**16:
         raise InputError("`zone` must be the number of a zone, as in zones.json")
     try:
         facts = tuple(map(fact_from_text, message.get("signed", ())))
     except (TypeError, ValueError):
         raise InputError("`signed` must be a list of signed orders, in hexadecimal") from None
-    return OrderRequest(
-        zone, facts, name_field(message) if "device" in message else None, is_giving="signed" in message
-    )
+    via = name_field(message) if "device" in message else None
+    return OrderRequest(zone, facts, via, is_giving="signed" in message, is_passed_on="passed_on" in message)
 
 
 def parse_zones(message: Mapping[str, Any]) -> list[OrderRequest]:
@@ -80,7 +80,8 @@ def answer_orders(
     held, now_s = _held(node, hosts, zone, running), orders.clock_s(tick)
     if reason := _why_refused(node, request, held, now_s, is_concerned=bool(len(rows))):
         return {"status": "refused", "reason": reason}
-    if reason := why_too_far_ahead(request.facts, held, now_s, is_zones_clock=bool(node.keeping.stores)):
+    dated = () if request.is_passed_on else request.facts
+    if reason := why_too_far_ahead(dated, held, now_s, is_zones_clock=bool(node.keeping.stores)):
         # A box's own clock may be the wrong one. It then hears the limit from a neighbor.
         return {"status": "refused" if node.keeping.stores else "retry", "reason": reason}
     request = request._replace(facts=as_first_given(request.facts, held))

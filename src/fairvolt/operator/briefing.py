@@ -1,5 +1,6 @@
 """A new box may have no radio neighbor yet, so the office hands it the revocations and its zone's orders."""
 
+import json
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 
@@ -64,8 +65,14 @@ class Briefing:
         current = {fact.key: fact for fact in held}
         due = [fact for fact in sorted(self._handed[box] & held) if not is_swept(current, fact)]
         texts, why = [fact.encode().hex() for fact in due], ""
-        for part in filter(None, in_parts(texts, lambda text: len(text) + len('""'), BODY_LIMIT_BYTES)):
-            answer = self._keeper.ask_orders([box], {"zone": zone.number, "signed": part})[box]
+        # A box judges a limit's shift by those that it holds. One of 0.4.0 knows neither shifts nor that field.
+        message = {"zone": zone.number}
+        if any(order and order.shift_s > 0 for order in map(order_in, due)):
+            message["passed_on"] = True
+        for part in filter(
+            None, in_parts(texts, lambda text: len(text) + len('""'), BODY_LIMIT_BYTES - len(json.dumps(message)))
+        ):
+            answer = self._keeper.ask_orders([box], message | {"signed": part})[box]
             if not any(state["saved"] for state in answer.get("devices", ())):
                 why = answer.get("reason") or _UNSAVED.format("its zone's orders")
         return why
