@@ -29,6 +29,7 @@ from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import as_if_loaded, load_scenario
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.replayed_orders import with_orders_scripted
 from fairvolt.simulation import simulate as simulating
 from fairvolt.units import KINDS, STEPPER, TICKS_PER_S
 from fairvolt.web.audited import results_of
@@ -265,6 +266,7 @@ def _loaded(scenario: Scenario | str | Path) -> Scenario:
     if not isinstance(scenario, Scenario):
         return load(scenario)
     overrides = tuple({key: _plain(value) for key, value in each.items()} for each in scenario.overrides)
+    scenario = replace(scenario, events=with_orders_scripted(scenario.events))
     return as_if_loaded(replace(_plain(scenario), overrides=overrides))
 
 

@@ -132,3 +132,11 @@ def test_what_a_cut_withholds_is_counted_while_it_holds_the_roof(box, quirks, su
     box.bench.sun = 0.3
     box.drive(0, 0, after(4), scale=0.5)
     assert box.driver.withheld_kw == 0
+
+
+@pytest.mark.parametrize("is_vouched", [False, True])
+def test_only_a_spill_that_is_written_counts_as_one(box, is_vouched):
+    box = driven(box, MODERN, no_export_limit=is_vouched)
+    box.drive(-1, -1, box.gives(3, -1) if is_vouched else lambda: "no_export_limit" in box.driver.problem)
+    box.drive(-1, -1, lambda: box.driver.spilled_kw == pytest.approx(float(is_vouched), abs=0.05))
+    box.drive(0, -1, lambda: box.driver.spilled_kw == 0)

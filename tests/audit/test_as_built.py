@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept
-from rigs.audits.runs import audit, broken, doctored, feeder, judge, play, state, steps
+from rigs.audits.runs import audit, broken, doctored, feeder, findings_of, judge, play, state, steps
 
 import fairvolt
 from fairvolt.scenario.events import with_events
@@ -148,3 +148,25 @@ def test_a_resume_lifts_no_bus_out_of_the_band_that_own_curves_held():
     assert paused["out_of_band_bus_s"] == resumed["no_control"]["out_of_band_bus_s"] == 0
     assert resumed["out_of_band_bus_s"] == 0
     assert_kept(resumed)
+
+
+@pytest.mark.parametrize("trip_pu", [0, 1.07])
+def test_no_account_blames_control_for_what_own_curves_do(trip_pu):
+    world = sunny(1.11, 20, own_curve="ieee1547", trip_pu=trip_pu, trip_s=10)
+    world = replace(world, buses=replace(world.buses, load_kw=np.r_[0, np.full(5, 7.0)]))
+    run = fairvolt.simulate(world, control="none", jobs=1)
+    accounts = run.accounts()
+    assert not accounts[["bought_kwh", "curtailed_kwh", "trips_by_control"]].abs().gt(1e-6).any(axis=None)
+    assert accounts.own_curve_kwh.sum() == pytest.approx(run.summary["curtailed_kwh"], abs=1e-5)
+    assert run.summary["curtailed_kwh"] > 0.01 and accounts.trips.any() == bool(trip_pu)
+
+
+def test_an_account_has_what_control_adds_to_an_own_curve_or_spares_it():
+    world = sunny(1.115, 20, own_curve="ieee1547")
+    world = replace(world, buses=replace(world.buses, load_kw=np.r_[0, np.full(5, 10.0)]))
+    alone = fairvolt.simulate(world, control="none", jobs=1).accounts().own_curve_kwh.to_numpy()
+    accounts = findings_of(world, play(world, ratio=steps((0, [0, -2, 0, 0])))).accounts
+    assert alone[[1, 3]].min() > 0.001 and accounts["own_curve_kwh"][1] == pytest.approx(alone[1], rel=0.02)
+    assert accounts["bought_kwh"][1] == pytest.approx(accounts["curtailed_kwh"][1], rel=0.01)
+    lost_kwh = accounts["own_curve_kwh"][3] + accounts["curtailed_kwh"][3]
+    assert lost_kwh < alone[3] / 10 and accounts["bought_kwh"][3] == pytest.approx(lost_kwh - alone[3], rel=0.001)

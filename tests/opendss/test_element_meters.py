@@ -1,5 +1,7 @@
 """Meters on lines and transformers: where `import` puts them, what they read, and what a table may say of them."""
 
+from dataclasses import replace
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -69,3 +71,10 @@ def test_a_meter_that_cannot_be_is_named(tmp_path, device, meters, message):
     table.to_csv(path)
     with pytest.raises(InputError, match=message):
         fairvolt.load(path.parent)
+
+
+def test_meters_are_on_time_so_a_real_run_with_them_has_a_verdict(tmp_path):
+    world = fairvolt.load(imported(tmp_path, "--meters", "transformer.*") / "noon")
+    run = fairvolt.simulate(replace(world, duration_s=15, events=(), solar=1.0), jobs=1)
+    assert run.summary["late_share"] < 0.01  # the meters are three of eight
+    assert run.devices().query("t_s == 14").epoch.min() > 0

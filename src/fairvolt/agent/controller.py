@@ -172,6 +172,7 @@ class AgentNode(HostedNode):
         outputs, driver = super().outputs(), self._driver
         if reading := driver.reading:
             outputs.kw[0], outputs.kvar[0] = reading.p_kw, reading.q_kvar
+        outputs.curtailed_kw[0] = driver.spilled_kw
         outputs.limit_depth[0] *= self._drives and driver.keeps_to(driver.limit_wanted)
         return outputs
 

@@ -82,6 +82,7 @@ class Driver:
         self.nameplate: Rating | None = None
         self.barred_scales = BarredScales()  # for which it could write no safe limit just now
         self.withheld_kw = 0.0  # of a roof's sun, by its rating, at most
+        self.spilled_kw = 0.0  # of that sun, for the voltage. Its controller may wish for more than is written
         self.order: Order | None = None
         self._first_written, self._held_until_s = _NOT_WRITTEN, -math.inf
         self.allowed: Allowed | None = Allowed(1, True)  # None while its record is unknown
@@ -668,6 +669,7 @@ class Driver:
         allowed, is_engaged = self.allowed, self._is_engaged
         is_bound = allowed and allowed.enrolled and is_engaged
         self.withheld_kw = self._values.withheld_kw(reading, ratings, allowed.scale) if allowed and is_bound else 0.0
+        self.spilled_kw = self._values.spilled_kw if is_bound else 0.0
         needs_proof = is_engaged and self.why_no_spill and not self.standby.can_cap
         self.barred_scales = barred_scales(ratings, self._values.level.proven_kw) if needs_proof else BarredScales()
 

@@ -121,7 +121,7 @@ class ControlValues:
         """With a roof's sun or a battery's job. The controls `in_force` may be any client's; by default, its own."""
         in_force = [*filter(self._uses, self._last)] if in_force is None else in_force
         if self._kind == SOLAR:
-            curtails = self._curtailed_kw > 0 and self._uses(LIMIT_CONTROL)
+            curtails = self.spilled_kw > 0
             self._sun.follow(reading, self._last.get(LIMIT_CONTROL, UNUSED), LIMIT_CONTROL in in_force, curtails)
             self.level.follow(reading.at_s, self._sun.free_kw)
             self._fading.follow(reading, self._last.get(VAR_CONTROL, 0))
@@ -129,15 +129,17 @@ class ControlValues:
         job_kw = self._battery.follow(reading, BATTERY_CONTROL in in_force, self._uses(BATTERY_CONTROL))
         return reading._replace(sun_kw=0.0, job_kw=job_kw, has_job=self._battery.job.has_shown)
 
+    @property
+    def spilled_kw(self) -> float:
+        """The sun that the last limit curtails for the voltage."""
+        return self._curtailed_kw * self._uses(LIMIT_CONTROL)
+
     def withheld_kw(self, reading: Reading, ratings: Ratings, scale: float) -> float:
         """The sun that its rating or a limit keeps from a roof. Where it hides its sun, the most that this can be."""
         if self._kind != SOLAR or not (ratings.is_derated(scale, reading.q_kvar) or self._limited_kw(scale) != UNUSED):
             return 0.0
         derated_kw = ratings.within({VAR_CONTROL: reading.q_kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
-        derated_kw, spilled_kw = (
-            min(derated_kw, self._limited_kw(scale)),
-            self._curtailed_kw * self._uses(LIMIT_CONTROL),
-        )
+        derated_kw, spilled_kw = min(derated_kw, self._limited_kw(scale)), self.spilled_kw
         left_kw = reading.p_kw + spilled_kw
         is_held = left_kw > min(derated_kw, self._last.get(LIMIT_CONTROL, UNUSED) + spilled_kw) - METER_SHARE * self._kw
         # It may count its caps into what it calls available.

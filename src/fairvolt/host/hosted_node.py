@@ -168,7 +168,8 @@ class HostedNode:
     def outputs(self) -> Outputs:
         measured, depth = self.core.readings()[0], self.core.orders.export_limits.depth
         columns = measured["p_kw"], measured["q_kvar"], self.core.scale
-        return Outputs._make(np.array([*columns, np.zeros(len(measured)) if depth is None else depth], np.float32))
+        depth = np.zeros(len(measured)) if depth is None else depth
+        return Outputs._make(np.array([*columns, depth, -measured["cmd_kw"]], np.float32))
 
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
         hosts = self._hosts_reached()

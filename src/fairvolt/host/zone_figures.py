@@ -32,6 +32,7 @@ class Outputs(NamedTuple):
     kvar: Floats
     scale: Floats
     limit_depth: Floats
+    curtailed_kw: Floats
 
 
 def blank_figures(zones: int) -> Array:
@@ -98,7 +99,7 @@ def add_up(
         zone.spell_seconds = fmax(zone.spell_seconds, past.spell_s)
 
         if seeing and own.kind == SOLAR and not np.isnan(reading.sun_kw):
-            curtailed_kw = double(clip(-reading.cmd_kw, 0, reading.sun_kw)) * is_driving
+            curtailed_kw = double(clip(outputs.curtailed_kw[row], 0, reading.sun_kw)) * is_driving
             zone.roofs += 1
             zone.limit_depths += outputs.limit_depth[row]
             zone.sun_kw += reading.sun_kw

@@ -12,6 +12,7 @@ from fairvolt.scenario.problems import Problems
 
 LONGEST_S = 366 * 86_400
 MOST_RESUMED = 20  # at once, so that they fit one request
+ONLY_IN_RECORDS = "held_by", "by_restore", "inherited_by"
 
 _OWN_KEYS = {"pause": (), "band": ("band_pu",), "reserve": ("soc",), "opt_out": ("member",), "resume": ("ends",)}
 _OWN_KEYS |= {"limit": ("share",)}
@@ -47,6 +48,7 @@ ORDER_KEYS: dict[str, keys.Check] = {
     "via": _name,
     "held_by": keys.list_of(keys.text),  # only in a record: it was given by hand, and the answer said that these had it
     "by_restore": keys.flag,  # only in a record: a restore or a leap of the ticks has brought it back, or ended these
+    "inherited_by": keys.list_of(keys.text),  # only in a record: new tables have since taken these out of its zone
 }
 
 

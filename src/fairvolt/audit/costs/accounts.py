@@ -19,7 +19,7 @@ from fairvolt.units import TICK_S, Array
 _TICK_H = TICK_S / 3600
 _IN_SERVICE = Service.IN_SERVICE.value
 _ENERGIES = ("sun_kwh", "curtailed_kwh", "tripped_kwh", "kvarh", "battery_kwh")  # as in _Totals
-_SUMS = (*_ENERGIES, "out_of_band_s", "driven_in_vain_s", "derated_kwh", "bought_kwh", "limited_kwh")
+_SUMS = (*_ENERGIES, "out_of_band_s", "driven_in_vain_s", "derated_kwh", "bought_kwh", "limited_kwh", "own_curve_kwh")
 
 
 class Accounts:
@@ -50,6 +50,11 @@ class Accounts:
             totals.tripped_kw[:] -= taken_kw
         if "service" in stretch.changes:
             self._count_trips(stretch)
+        means_kw = self._by_control_kw(stretch, totals)
+        if stretch.unaided and plant.has_own_curves:
+            own_kw = np.clip(totals.curtailed_kw - means_kw[0] * len(block), 0, totals.curtailed_kw.clip(min=0))
+            totals.curtailed_kw[:] -= own_kw * plant.has_own_curve
+            sums["own_curve_kwh"] += own_kw * plant.has_own_curve * _TICK_H
         for name, total_kw in zip(_ENERGIES, totals, strict=False):
             _add_energy(total_kw, sums[name])
         self._was_enrolled |= plant.enrollment.has_begun(block)
@@ -59,7 +64,6 @@ class Accounts:
             sums["derated_kwh"] += derated_kw.sum(axis=0) * self._was_enrolled * _TICK_H
         if limited_kw is not None:
             sums["limited_kwh"] += (limited_kw * plant.connected(block.enrolled)).sum(axis=0) * _TICK_H
-        means_kw = totals.curtailed_kw / len(block), totals.added_kw / len(block) * plant.is_battery
         sums["bought_kwh"] += self.purchases.feed(stretch, *means_kw) * len(block) * _TICK_H
         if stretch.voltages.any_out or (plant.scenario.circuit is None and not plant.scenario.buses.watched.all()):
             band_pu, room = (plant.low_pu, plant.high_pu), np.zeros(len(plant.dead), np.uint16)
@@ -78,13 +82,24 @@ class Accounts:
         }
         return {name: column.copy() for name, column in columns.items()}
 
+    def _by_control_kw(self, stretch: Stretch, totals: "_Totals") -> tuple[Array, Array]:
+        """The mean that each roof gives less than with no control, and that each battery gives more."""
+        plant, added_kw = self._plant, totals.added_kw / len(stretch)
+        if not stretch.unaided:
+            return totals.curtailed_kw / len(stretch), added_kw * plant.is_battery
+        added_kw = added_kw - stretch.unaided.added_kw
+        added_kw *= abs(added_kw) > plant.rounding_kw
+        return -added_kw * plant.is_solar, added_kw * plant.is_battery
+
     def _count_trips(self, stretch: Stretch) -> None:
-        """A trip is control's doing if the inverter would have been under its setting with every inverter neutral."""
+        """A trip is control's doing if the inverter would have been on and under its setting with no control."""
         was_off = np.isin(stretch.before("service"), (Service.TRIPPED, Service.DEAD_BUS, Service.BACKUP))
         tripped = (stretch.block.service == Service.TRIPPED) & ~was_off
         if tripped.any():
             self._trips += tripped.sum(axis=0)
-            bare_pu = self._plant.network.at_devices(stretch.bare_before_pu)
+            unaided = stretch.unaided
+            bare_pu = self._plant.network.at_devices(unaided.v_pu if unaided else stretch.bare_before_pu)
+            tripped &= ~unaided.is_tripped if unaided else True
             self._trips_by_control += (tripped & (bare_pu <= self._plant.scenario.inverters.trip_pu)).sum(axis=0)
 
 

@@ -138,6 +138,7 @@ class GivenOrder:
         self.until = self.begins_at + round(event.fields["for_s"] * TICKS_PER_S) if "for_s" in event.fields else NEVER
         self.is_standing = bool(event.fields.get("standing"))
         self._member = scenario.devices.name == event.fields["member"] if self.kind == "opt_out" else None
+        self._heirs = np.isin(scenario.devices.name, event.fields.get("inherited_by", ()))
 
     @property
     def title(self) -> str:
@@ -145,7 +146,8 @@ class GivenOrder:
 
     @property
     def known(self) -> Array:
-        return self._news.known
+        """Its end tells of it too."""
+        return self._news.known | self._end.known if self._end else self._news.known
 
     def has_begun_for_good(self, tick: int) -> bool:
         """By that tick, or by the time of its resume."""
@@ -204,7 +206,7 @@ class GivenOrder:
     def follow(self, now: Moment) -> bool:
         """Returns whether it still matters."""
         tick, news, end, in_zone = now.tick, self._news, self._end, now.zone == self.zone
-        addressed = in_zone if self._member is None else self._member
+        addressed = in_zone | self._heirs if self._member is None else self._member
         may_bind = addressed | (self.may_bind & (tick < now.rewired_at + DEADLINE_TICKS))
         for each in filter(None, (news, end)):
             each.follow_operator(now)

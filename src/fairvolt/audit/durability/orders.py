@@ -52,6 +52,7 @@ class Orders:
         self._coming: list[Event] = []
         self._given: dict[tuple[str, int, str], GivenOrder] = {}
         self._limits = Limits(plant, tally)
+        self._spent: set[GivenOrder] = set()  # limits that are over, but may yet have to end earlier ones
         self._over: Memory | None = None  # of orders that have ended, if a later audit goes on from this one
         self._first_tick = 0
         self.operator_absences: Sequence[range] = ()
@@ -74,10 +75,16 @@ class Orders:
         is_limit = event.fields.get("order") == "limit"
         if self._radios and not is_limit:
             self._radios.add(event)
-        if event.kind == "order" and self._plant.scenario.zones.index(event.fields["zone"]) in self._zones:
+        if event.kind == "order" and self._concerns_region(event):
             insort(self._coming, event, key=lambda queued: queued.tick)
             if event.fields.get("held_by") and not is_limit:
                 self._confirmed.add((event.fields["zone"], order_id(with_id(event)["id"])))
+
+    def _concerns_region(self, order: Event) -> bool:
+        scenario, zone = self._plant.scenario, order.fields["zone"]
+        if (heirs := order.fields.get("inherited_by")) and np.isin(scenario.devices.name, heirs).any():
+            self._zones.add(scenario.zones.index(zone))
+        return scenario.zones.index(zone) in self._zones
 
     def begin_at(self, tick: int, memory: Memory | None) -> None:
         """Who has each earlier order does not show in the ticks from here on."""
@@ -114,7 +121,9 @@ class Orders:
         for key, order in list(self._given.items()):
             now = Moment(tick, groups, zone, *shown, self._reported_at[order.zone], has_operator)
             matters, is_hearsay = order.follow(now), order.is_hearsay(tick) and key[:2] not in self._confirmed
-            if not matters:
+            if not matters and order.kind == "limit":
+                self._spent.add(order)
+            elif not matters:
                 self._forget(key, tick)
             elif order.kind == "reserve":
                 is_bound = order.bound_since < NEVER
@@ -191,6 +200,9 @@ class Orders:
         for limit in self._limits.take_superseded([*keys], stretch.first_tick):
             self._forget(keys.pop(limit), stretch.first_tick)
         self._limits.feed(stretch, [*keys])
+        for limit in self._spent & keys.keys():
+            self._forget(keys[limit], int(stretch.ticks[-1]))
+        self._spent.clear()
 
     def _check_idle(self, stretch: Stretch, order: GivenOrder) -> None:
         plant, block, bound_ticks = self._plant, stretch.block, stretch.ticks[:, None] - order.bound_since

@@ -10,6 +10,7 @@ from fairvolt.grid.lasting import Memory, recall
 from fairvolt.grid.simulator import Grid
 from fairvolt.grid.unbalanced.equipment import Stress
 from fairvolt.scenario.model import Event, RegulatorSettings, Scenario
+from fairvolt.signals import DISCONNECTED
 from fairvolt.units import Array
 
 _RECORDED = ("version", "scale", "enrolled")
@@ -20,6 +21,8 @@ class Unaided:
     """The ticks of one stretch, as they go with no control."""
 
     v_pu: Array  # (ticks, buses)
+    added_kw: Array  # (devices,) the mean, beyond any job
+    is_tripped: Array  # (ticks, devices)
     tap_operations: int
     stress: Stress | None  # at the last tick
 
@@ -60,17 +63,20 @@ class NoControl:
         v_pu, steppers = np.empty((len(block), len(plant.dead)), np.float32), np.empty_like(block.steppers)
         plates = grid.nameplates()
         is_rerated = any((getattr(block, name) != plates[name]).any() for name in _RECORDED)
+        added_kw, is_tripped = np.zeros(len(plant.kind)), np.empty(block.p_kw.shape, bool)
         for at in range(len(block)):
             if is_rerated:
                 self._set_plates(**{name: getattr(block, name)[at] for name in _RECORDED})
             steppers[at] = grid.steppers
-            grid.step(limit_depth=block.limit_depth[at].copy())
-            v_pu[at] = grid.bus_v_pu
+            measured = grid.step(limit_depth=block.limit_depth[at].copy())
+            v_pu[at], is_tripped[at] = grid.bus_v_pu, measured["position"] == DISCONNECTED
+            added_kw += grid.true_powers[0] - grid.job_kw
         v_pu[:, plant.dead] = plant.middle_pu
         kw, kvar, _ = grid.true_powers
         operations = abs(np.diff(steppers, axis=0, prepend=self._last_steppers[None])).sum()
         self._last_steppers = steppers[-1]
-        return Unaided(v_pu, int(operations), stress_at(grid.network, Point(kw, kvar, load, source_pu, steppers[-1])))
+        stress = stress_at(grid.network, Point(kw, kvar, load, source_pu, steppers[-1]))
+        return Unaided(v_pu, added_kw / len(block), is_tripped, int(operations), stress)
 
     def _take_up(self, block: Block) -> None:
         """What came before is not known, so it goes on from the recorded taps and charge."""

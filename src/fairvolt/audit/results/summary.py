@@ -326,7 +326,9 @@ def _messages(findings: Sequence[Findings], ticks: int) -> Summary:
 
 
 def _account(findings: Sequence[Findings], name: str) -> Array:
-    return np.concatenate([region.accounts[name] for region in findings])
+    """Rules are compared by all the sun that is curtailed, so that of own curves counts here."""
+    column = np.concatenate([region.accounts[name] for region in findings])
+    return column + _account(findings, "own_curve_kwh") if name == "curtailed_kwh" else column
 
 
 def _most_sun_lost(findings: Sequence[Findings]) -> Summary | None:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from fairvolt.cluster.grid_process.operator_watch import OperatorWatch
 from fairvolt.cluster.grid_process.undone_orders import recorded_orders, standing_orders
 from fairvolt.control.orders.order import Order, OrderKind, order_in, orders_in, sweep_of
+from fairvolt.control.orders.superseding import span_of
 from fairvolt.errors import InputError
 from fairvolt.host.access import machines_access
 from fairvolt.host.api_client import call
@@ -28,8 +29,8 @@ from fairvolt.record.limits import is_limit, note_limits
 from fairvolt.record.operator_absences import note_unreached
 from fairvolt.record.read import Record
 from fairvolt.scenario.model import Event, Scenario
-from fairvolt.scenario.order_events import order_id, with_id
-from fairvolt.units import TICKS_PER_S
+from fairvolt.scenario.order_events import lasts_s, order_id, with_id
+from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import Address, Addresses
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import zones_of
@@ -174,18 +175,31 @@ def missed(recorded: Sequence[Event], zone: str, number: int, reply: Json, tick:
     known = {order_id(with_id(event)["id"]) for event in recorded if "ends" not in event.fields}
     orders, sweep = [order for order in orders_in(held) if order.given_s <= at_s], sweep_of(number, held)
     running = [each for each in reply["devices"] if each["running"]]
-    ended = {order.id for order in orders if order.ended} - {order.id for order in orders if not order.ended}
+    unended = {order.id for order in orders if not order.ended}
+    ended = {order.id for order in orders if order.ended} - unended
     by_hand = (event.fields for event in recorded if event.tick > tick and "held_by" in event.fields)
     ended -= {order_id(name) for fields in by_hand for name in fields.get("ends", ())}
     lines: list[Json] = []
     for (_, id_), event in standing_orders(recorded, tick).items():
-        if id_ in ended or sweep.voids_given(id_, event.at_s):
+        is_displaced = id_ not in unended and any(_has_displaced(order, event) for order in orders)
+        if id_ in ended or is_displaced or sweep.voids_given(id_, event.at_s):
             free = [each["device"] for each in running if f"{id_:08x}" not in each["in_force"]]
             lines.append({"order": "resume", "ends": [f"{id_:08x}"], "held_by": free})
     for order in sorted(orders, key=lambda each: each.dated_s):
         if order.id not in known and order.stands(at_s + 1):
             lines += _as_given(order, running, at_s)
     return [{"at_s": at_s, "kind": "order", "zone": zone, **line} for line in lines]
+
+
+def _has_displaced(end: Order, recorded: Event) -> bool:
+    """Hosts forget a limit that a later one has outlasted. Once that one is resumed, only its end tells of this."""
+    fields = recorded.fields
+    if not (end.ended and end.kind == OrderKind.LIMIT and is_limit(fields) and span_of(end).has_begun):
+        return False
+    later = end.before_its_end()
+    is_later = later.begins_s > recorded.at_s + fields.get("in_s", 0) - TICK_S
+    outlasts = later.until_s is None or later.until_s > recorded.at_s + lasts_s(fields) - TICK_S
+    return is_later and outlasts and later.is_standing == bool(fields.get("standing"))
 
 
 def _as_given(order: Order, running: Sequence[Json], at_s: float) -> list[Json]:

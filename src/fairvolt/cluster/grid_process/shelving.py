@@ -6,6 +6,7 @@ import math
 import os
 import shutil
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import chain
@@ -25,6 +26,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.wire.folder import fleet_placement
 
 _NAMES = (layout.KEPT_SUMMARY, *layout.EVIDENCE, *layout.DERIVED, *rolling.FOLDERS, layout.INFO)  # run.json last
+_INHERITED = ("pause", "band", "reserve")
 _UNSEALED = ".unsealed"  # until a record's last ticks are in its accounts
 _PATIENCE_S = 30  # for grid processes that share the record, and hand over too
 _ALONE = fcntl.LOCK_EX | fcntl.LOCK_NB
@@ -138,14 +140,28 @@ def carry_events(out: Path, scenario: Scenario, plan: dict[str, Any], tick: int)
     is_restored = stages[max(stages, key=_written_ns)] > stage_of(plan)
     for name in (layout.EVENTS, layout.LIMITS):
         if (shelf / name).exists() and not (out / name).exists():
-            _carry_lines(shelf / name, out, scenario, tick if tick and is_restored else math.inf)
+            leavers = _leavers(shelf, scenario) if plan.get("former_homes") and name == layout.EVENTS else {}
+            _carry_lines(shelf / name, out, scenario, tick if tick and is_restored else math.inf, leavers)
 
 
-def _carry_lines(last: Path, out: Path, scenario: Scenario, until_tick: float) -> None:
+def _leavers(shelf: Path, scenario: Scenario) -> dict[str, list[str]]:
+    """By zone, the devices that it had in that record and has no longer. Zones keep their numbers."""
+    leavers, now = defaultdict(list), dict(zip(scenario.devices.name, scenario.devices.zone.tolist(), strict=True))
+    with suppress(InputError):  # a damaged record must not stop the next
+        earlier = Record(shelf).scenario
+        for name, zone in zip(earlier.devices.name, earlier.devices.zone.tolist(), strict=True):
+            if now.get(name, zone) != zone:
+                leavers[earlier.zones[zone]].append(name)
+    return leavers
+
+
+def _carry_lines(last: Path, out: Path, scenario: Scenario, until_tick: float, leavers: dict[str, list[str]]) -> None:
     kept = []
     for line in last.read_bytes().splitlines():
         with suppress(ValueError):
-            event = parse_event(json.loads(line), scenario, 0)
+            event = parse_event(table := json.loads(line), scenario, 0)
+            if table.get("order") in _INHERITED and (heirs := leavers.get(table["zone"])):
+                line = json.dumps(table | {"inherited_by": sorted({*heirs, *table.get("inherited_by", ())})}).encode()
             kept += [line + b"\n"] * (event.kind not in _REQUESTS and event.tick <= until_tick)
     with files.writing_to(out):
         write_whole(out / last.name, b"".join(kept))

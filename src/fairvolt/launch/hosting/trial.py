@@ -187,7 +187,9 @@ def _instant(block: Block, at: int) -> Instant:
 
 
 def _lost_and_sun_kwh(accounts: dict[str, Array]) -> Array:
-    return np.array([accounts["curtailed_kwh"] + accounts["tripped_kwh"], accounts["sun_kwh"]])
+    return np.array(
+        [accounts["curtailed_kwh"] + accounts["own_curve_kwh"] + accounts["tripped_kwh"], accounts["sun_kwh"]]
+    )
 
 
 def _time_out_s(findings: Findings) -> int:

@@ -21,7 +21,8 @@ class Accounts {
     const derated_kwh = recorded.derated_kwh ?? sun_kwh.map(() => NaN); // an earlier release's accounts lack it
     const limited_kwh = recorded.limited_kwh ?? sun_kwh.map(() => NaN);
     const bought_kwh = recorded.bought_kwh ?? sun_kwh.map(() => NaN);
-    const lost = sun_kwh.map((sun, i) => (sun > 0 ? (100 * (curtailed_kwh[i] + tripped_kwh[i])) / sun : NaN));
+    const own_curve_kwh = recorded.own_curve_kwh ?? sun_kwh.map(() => 0);
+    const lost = sun_kwh.map((sun, i) => (sun > 0 ? (100 * (curtailed_kwh[i] + own_curve_kwh[i] + tripped_kwh[i])) / sun : NaN));
     const cycles = battery_cycles.map((count, i) => (devices.kind[i] === BATTERY ? count : NaN));
     // A short run has thousandths of a cycle, and two digits must tell them apart.
     const mostCycles = cycles.reduce((most, count) => (count > most ? count : most), 0);
@@ -38,6 +39,7 @@ class Accounts {
       ["zone's median, %", shares.zone_median_sun_lost_percent, 1],
       ["available, kWh", sun_kwh, 2],
       ["curtailed, kWh", curtailed_kwh, 2],
+      ...(own_curve_kwh.some(Boolean) ? [["by its own curve, kWh", own_curve_kwh, 2]] : []),
       ["trips and outages, kWh", tripped_kwh, 2],
       ["derated or retired, kWh", derated_kwh, 2],
       ...(limited_kwh.some(Boolean) ? [["export limits, kWh", limited_kwh, 2]] : []),
