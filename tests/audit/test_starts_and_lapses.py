@@ -11,6 +11,7 @@ from rigs.grids.tiny_grids import event
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.check import check
 from fairvolt.audit.costs.purchases import Purchases
+from fairvolt.audit.stream.stretch import cut
 from fairvolt.record.strikes import note_late_strike
 from fairvolt.record.write import Recorder, start_record
 from fairvolt.scenario.model import SELF_CONSUMPTION
@@ -39,6 +40,17 @@ def test_a_host_that_is_dead_at_a_start_is_not_late_when_it_returns(starts, is_l
     world = feeder(duration_s=40)
     block = doctored(play(world, down=steps((5, 1), (30, 0)), epoch=steps((30, 1))), "running", 10, 10.5, ..., True)
     assert bool(with_starts(world, block, *starts).real_time.counts) == is_late
+
+
+@pytest.mark.parametrize(("starts", "rules"), [([200], set()), ([], {"ramp", "output past ramp"})])
+def test_own_curves_begin_anew_in_a_grid_process_that_has_lost_its_disk(starts, rules):
+    world = feeder(duration_s=40, load_kw=0.0, ramp_kw_s=0.5)
+    world = replace(world, solar=1.0, source_pu=1.1, inverters=replace(world.inverters, own_curve="ieee1547"))
+    life = cut(play(world, down=steps((0, 1))), 0, 200)
+    (auditor := Auditor(world)).note_grid_starts(starts)
+    for first_tick in (0, 200):
+        auditor.feed(replace(life, first_tick=first_tick))
+    assert set(auditor.findings().promises["safety"].counts) == rules
 
 
 @pytest.mark.parametrize(("crash_s", "breaches"), [(40, set()), (5, {"unfair"})])

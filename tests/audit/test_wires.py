@@ -66,6 +66,13 @@ def test_voltage_comes_first_for_those_150_seconds(street):
     assert (state(summary, "harm"), summary["overloaded_by_control"]) == ("kept", 1)
 
 
+@pytest.mark.parametrize(("break_s", "rules"), [(1, {"overloaded"}), (5, set())])
+def test_a_moment_under_its_rating_ends_no_overload(street, break_s, rules):
+    world = street(21, 160)
+    world = replace(world, devices=replace(world.devices, ramp_kw_s=world.devices.kva))
+    assert broken(audit(world, ratio=steps((0, -1), (80, 0), (80 + break_s, -1))), "harm") == rules
+
+
 @pytest.mark.parametrize(("ratio", "rules"), [(-0.3, set()), (-0.45, {"overloaded"})])
 def test_one_that_is_overloaded_anyway_may_carry_two_points_more(street, ratio, rules):
     assert broken(audit(street(18, 155), ratio=steps((0, ratio))), "harm") == rules

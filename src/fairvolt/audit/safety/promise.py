@@ -178,7 +178,8 @@ class Safety:
         if _find_wrong_steps(plant.ratings, new, getattr(stretch.earlier, name), allowed, age, wrong, stuck):
             stuck[0] &= not stretch.follows_break
             # A grid simulator that restarts on old data holds no command at all, which is no controller's doing.
-            self._flag("ramp", wrong & ~unramped & ~((age == NO_COMMAND_AGE) & (new == 0)), stretch, detail)
+            is_reset = (age == NO_COMMAND_AGE) & (new == 0) | stretch.loses_command & stretch.on_own_settings
+            self._flag("ramp", wrong & ~unramped & ~is_reset, stretch, detail)
             self._flag(
                 "expiry",
                 stuck & ~by_curve,

@@ -89,6 +89,7 @@ class Stretch:
     running: Array  # for each device: in a group, or kept out of one only by an order or an outage
     idled: Array  # for each device: a pause or an opt-out may bind it
     unaided: Unaided | None  # where the audit has a run with no control
+    starts_grid: bool  # a grid process has started again at its first tick
 
     def __len__(self) -> int:
         return len(self.skies)
@@ -197,10 +198,10 @@ class Stretch:
 
     @property
     def loses_command(self) -> Array:
-        """(ticks, devices): a restarted grid simulator has dropped one that a later change may have outdated."""
-        return (self.block.command_age_ticks == NO_COMMAND_AGE) & (
-            self.before("command_age_ticks") < NO_COMMAND_AGE - 1
-        )
+        """(ticks, devices): a restarted grid simulator has dropped a command, or how far an own curve had come."""
+        had_one = self.before("command_age_ticks") < NO_COMMAND_AGE - 1
+        had_one[0] |= self.starts_grid & self.plant.has_own_curve
+        return (self.block.command_age_ticks == NO_COMMAND_AGE) & had_one
 
     @cached_property
     def grid_restarts(self) -> Array:
