@@ -326,3 +326,25 @@ def test_a_grid_process_that_begins_a_record_skips_once_whatever_its_hosts_have_
             state.catch_up({})
             skipped_to.add(state.tick)
         assert skipped_to == {9000}
+
+
+@pytest.mark.parametrize("role, name", [("grid", "placement.json"), ("grid", "moves.npz"), ("host", "moves.npz")])
+def test_no_handover_begins_on_a_copy_that_has_a_file_of_another_one(cluster, tmp_path, role, name):
+    def can_take():
+        changeover = Changeover(ClusterFolder(cluster), role, 0, None, SimpleNamespace(asked=False))
+        changeover.begin(lambda data: None)
+        return changeover.route("/v1/handover", None).body["can_take"]
+
+    other = prepared_again(shutil.copytree(cluster, tmp_path / "other"), 4).path
+    edition = prepared_again(cluster, 5, drained=[1]).plan()["edition"]
+    assert can_take() == edition
+    shutil.copy(other / "next" / name, cluster / "next")
+    assert can_take() == 0
+
+
+def test_a_grid_process_takes_up_no_edition_and_does_not_start_with_another_placement(cluster):
+    (grid := Changeover(ClusterFolder(cluster), "grid", 0, None, SimpleNamespace(asked=False))).begin(lambda data: None)
+    shutil.copy(prepared_again(cluster, 4).path / "next/placement.json", cluster)
+    assert "placement.json: does not go with" in grid.route("/v1/handover", {"take_up": 1}).body["reason"]
+    with pytest.raises(InputError, match="copy the cluster's folder again"):
+        grid.begin(lambda data: None)

@@ -32,6 +32,8 @@ from fairvolt.units import Array
 from fairvolt.wire.addresses import MOST_HOSTS, Addresses, loopback_addresses
 from fairvolt.wire.cells import Cells
 from fairvolt.wire.folder import CELLS_FORMAT, FORMAT, ClusterFolder, plan_of_cell
+from fairvolt.wire.moves import Moves
+from fairvolt.wire.placed_digests import with_digests
 from fairvolt.wire.zones import write_zones, zones_of
 from fairvolt.workers import in_parallel, job_count
 
@@ -133,7 +135,13 @@ def with_cells(plan: dict[str, Any], cells: Cells) -> dict[str, Any]:
 
 
 def write_placed(
-    scenario: Scenario, fleet: Fleet, folder: ClusterFolder, plan: dict[str, Any], host: Array, grid: Array
+    scenario: Scenario,
+    fleet: Fleet,
+    folder: ClusterFolder,
+    plan: dict[str, Any],
+    host: Array,
+    grid: Array,
+    moves: Moves | None = None,
 ) -> None:
     """All that depends on which host has which device. The folder has its scenario."""
     folder.share_path(0).parent.mkdir(parents=True)
@@ -142,6 +150,9 @@ def write_placed(
     plan = plan | {"scenario": scenario.name, "seed": scenario.seed, "scenario_digests": folder.scenario_digests()}
     plan |= {"zones": scenario.zones, "band_pu": scenario.band_pu}
     plan["spare"] = np.setdiff1d(np.arange(plan["hosts"]), host).tolist()
+    plan = with_digests(plan, folder.placement(), moves)
+    if moves:
+        moves.write(folder.moves_path)
     _write_shares(scenario, fleet, folder, plan, host, grid)
     folder.plan_path.write_text(json.dumps(plan) + "\n", encoding="utf-8")
 

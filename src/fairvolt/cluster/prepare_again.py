@@ -273,5 +273,4 @@ def _write(
         after = placed_again(Regions(present, Regions(scenario).bus_rows), plan["region_grids"], cells, host, staying)
         moves = Moves(scenario.devices.id, host, after)
         following = ClusterFolder(folder.path, is_following=True)
-        write_placed(scenario, fleet, following, plan | later, moves.after, grid)
-        moves.write(following.moves_path)
+        write_placed(scenario, fleet, following, plan | later, moves.after, grid, moves)

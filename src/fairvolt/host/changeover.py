@@ -100,10 +100,13 @@ class Changeover(Stop):
             log("placement_changed", placement=due)
         if due not in (plan["placement"], self._latest):
             raise InputError(f"{folder.path}: {_UNKNOWN_EDITION}")
+        placed = following if following and due == self._latest else folder
+        if self._role == "grid":
+            placed.require_placement(self._index)
         if due > self.taken_up.migrated:
             migrate(self.data)
             self.note(migrated=due)
-        return following if following and due == self._latest else folder
+        return placed
 
     def note_edition(self) -> None:
         """Call it once the process has shown that it can run this edition.
@@ -213,7 +216,8 @@ class Changeover(Stop):
             if (following := folder.following()) and following.moves():
                 plan = following.plan()
                 if self._role == "grid":
-                    return following if following.placement() else None
+                    following.require_placement(self._index)
+                    return following
                 stage = plan["edition"], plan["placement"]
                 if self._index in plan["spare"] or read_share(following.share_path(self._index)).stage == stage:
                     return following
@@ -281,7 +285,7 @@ class Changeover(Stop):
         if is_grid and (edit := folder.scenario_edit()):
             raise InputError(edit)
         if is_grid:
-            folder.placement()
+            folder.require_placement(self._index)
         elif self._index not in plan["spare"] and read_share(folder.share_path(self._index)).stage != stage:
             raise InputError("its folder has the share of another edition; copy this one to it")
         if plan["coming_placement"] == edition and not self._whole_following(folder):

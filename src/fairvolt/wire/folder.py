@@ -23,6 +23,7 @@ from fairvolt.wire.addresses import Address, Addresses, grid_number, read_addres
 from fairvolt.wire.cells import Cells
 from fairvolt.wire.installed import read_installed
 from fairvolt.wire.moves import Moves
+from fairvolt.wire.placed_digests import has_moves, has_placement
 from fairvolt.wire.text_digest import text_digest
 from fairvolt.wire.zones import Zone, read_zones
 
@@ -33,6 +34,7 @@ FORMAT, EDITIONS_FORMAT = 1, 3  # a release that notes no edition's id must not 
 CELLS_FORMAT = 4  # a release that knows no cells would count other quorums
 FOLLOWING = "next"  # has the placement that a handover brings in
 PRIVATE_KEY, PUBLIC_KEY = "operator-key", "operator-key.pub"
+_OF_ANOTHER_EDITION = "does not go with the cluster.json beside it; copy the cluster's folder again"
 _OPTIONAL_TABLES = "switches.csv", "circuit.npz"  # of a scenario: they count if they are there
 
 
@@ -117,8 +119,11 @@ class ClusterFolder:
 
     def moves(self) -> Moves | None:
         """Those that have led to this placement, if this edition has brought it in."""
-        is_new = self.placed_path != self.path and _is_moved(self.plan())
-        return Moves.read(self.moves_path, self.cells()) if is_new else None
+        if self.placed_path == self.path or not _is_moved(plan := self.plan()):
+            return None
+        if not has_moves(plan, moves := Moves.read(self.moves_path, self.cells())):
+            raise InputError(f"{self.moves_path}: {_OF_ANOTHER_EDITION}")
+        return moves
 
     def in_own_cell(self) -> tuple[dict[int, Address], dict[int, Address]]:
         """The hosts that have devices, and the grid processes, by number on the wire."""
@@ -146,6 +151,11 @@ class ClusterFolder:
             return json.loads(self._read(self.placement_path))
         except (OSError, ValueError) as error:
             raise InputError(f"{self.placement_path}: cannot be read: {error}") from error
+
+    def require_placement(self, grid: int) -> None:
+        """With another one, that grid process would send measurements to hosts that do not have the devices."""
+        if not has_placement(self.plan(), self.placement(), grid):
+            raise InputError(f"{self.placement_path}: {_OF_ANOTHER_EDITION}")
 
     def absent(self) -> set[int]:
         """The places of the boxes that are prepared, but not yet installed."""
