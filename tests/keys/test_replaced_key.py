@@ -22,6 +22,7 @@ from fairvolt.keys.links import Links
 from fairvolt.keys.revocations import Revocations
 from fairvolt.keys.signer import Signer
 from fairvolt.operator import keeping_keys, replacing_key
+from fairvolt.operator.asking_keys import ask_keys
 
 REPLACE = "rotate-keys", "--replace-operator-key"
 NEXT_KEY = b"n" * 32
@@ -65,8 +66,23 @@ def test_it_waits_for_a_silent_machine_or_its_revocation(machines, capsys):
     assert machines.do("keys") == 0 and machines.codes(machines.access()) == {200}
 
 
+def test_a_machine_that_cannot_change_keys_leaves_the_folder_able_to_serve_it(machines, monkeypatch):
+    def as_of_0_3(*asked):
+        answers = ask_keys(*asked)
+        answers.get(earlier, {}).pop("saved_lineage", None)
+        return answers
+
+    earlier = machines.all[1]
+    monkeypatch.setattr(keeping_keys, "ask_keys", as_of_0_3)
+    assert machines.do(*REPLACE) == 3
+    assert machines.do("rotate-keys") == machines.do("reissue", earlier.name) == 0
+    assert not any(machines.folder.keys.credential(each).lineage for each in machines.all)
+    assert not any(keyring.credential.lineage for keyring in machines.keyrings.values())
+
+
+@pytest.mark.parametrize("is_one_set_up_anew", [False, True])
 @pytest.mark.parametrize("cut_at", range(1, 7))
-def test_one_that_is_cut_short_at_any_step_is_finished_by_a_repeat(machines, monkeypatch, cut_at):
+def test_one_that_is_cut_short_at_any_step_is_finished_by_a_repeat(machines, monkeypatch, cut_at, is_one_set_up_anew):
     def cutting(step):
         def cut(*given):
             result = step(*given)
@@ -83,6 +99,11 @@ def test_one_that_is_cut_short_at_any_step_is_finished_by_a_repeat(machines, mon
     for name in ("write_secret", "write_whole"):
         monkeypatch.setattr(replacing_key, name, cutting(getattr(replacing_key, name)))
     assert machines.do(*REPLACE) == 130
+    if is_one_set_up_anew:
+        machines.stop(lost := machines.all[1])
+        shutil.rmtree(machines.theirs.data_path(lost.role, lost.place))
+        shutil.copy(machines.folder.keys.credential_path(lost), machines.theirs.keys.credential_path(lost))
+        machines.start(lost)
     assert machines.codes(machines.access()) == {200}
     assert machines.do(*REPLACE) == 0
     assert (machines.codes(thief), machines.codes(machines.access())) == ({401}, {200})

@@ -303,6 +303,15 @@ class KeyKeeper:
                 return spread
             time.sleep(_ROUND_S)
 
+    def unable_to_replace_key(self) -> list[Machine]:
+        """The machines that are silent when asked again, or run a release that cannot."""
+
+        def unable() -> list[Machine]:
+            return [each for each in self._running() if "saved_lineage" not in self.states[each]]
+
+        self.look_for(unable())
+        return unable()
+
     def tell_lineage(self, lineage: Lineage) -> list[Machine]:
         """Returns the machines that have not saved it."""
         current, news = self._running(), self._news(self.revocations)
@@ -310,10 +319,7 @@ class KeyKeeper:
         return [machine for machine in current if machine not in saved]
 
     def note_in_credentials(self, lineage: Lineage) -> None:
-        """A machine that is later set up from the folder would trust a retired key.
-
-        So its credential gets the lineage.
-        """
+        """Or a machine that is later set up from the folder would not know the new key, or trust a retired one."""
         for machine in self._current():
             if self.store.credential_path(machine).exists():
                 self.store.write_credential(machine, self.store.credential(machine)._replace(lineage=lineage))

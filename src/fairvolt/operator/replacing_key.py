@@ -23,17 +23,19 @@ def appoint_next_key(folder: ClusterFolder, key_path: Path, keeper: KeyKeeper) -
     authority, next_path = keeper.authority, key_path.with_name(f"{key_path.name}.next")
     lineage = authority.lineage
     if not lineage or lineage.retirement:
+        if unable := keeper.unable_to_replace_key():  # 0.3.0 cannot even read a credential that names a second key
+            return unable
         if lineage and len(lineage.keys) > MOST_REPLACEMENTS:
             raise InputError(f"the operator's key has been replaced {MOST_REPLACEMENTS} times, which is the limit")
         write_secret(next_path, secrets.token_hex(KEY_BYTES))
         folder.keys.write_lineage(lineage := authority.appointing(key_in(next_path)))
-    elif authority.public_key == lineage.keys[-1]:
-        return []
-    elif public_key_of(key_in(next_path)) != lineage.keys[-1]:
+    elif authority.public_key != lineage.keys[-1] and public_key_of(key_in(next_path)) != lineage.keys[-1]:
         raise InputError(f"{next_path}: is not the key that this folder has appointed")
     if not (unaware := keeper.tell_lineage(lineage)):
-        write_secret(key_path, key_in(next_path).hex())
-        next_path.unlink()
+        keeper.note_in_credentials(lineage)  # once the earlier key is gone, nobody can tell a machine that lacks it
+        if authority.public_key != lineage.keys[-1]:
+            write_secret(key_path, key_in(next_path).hex())
+        next_path.unlink(missing_ok=True)
     return unaware
 
 
