@@ -6,11 +6,13 @@ import pytest
 from rigs.processes.keyed_machines import wait_for_busy_machines
 from rigs.runs.ordered_zones import order, sunny
 
+from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.host.api_client import IS_VOID
 from fairvolt.host.api_server import Reply
 from fairvolt.operator import scripted_orders
 from fairvolt.operator.client import Client
 from fairvolt.operator.giving import Giving
+from fairvolt.operator.order_list import list_orders
 from fairvolt.operator.signing import signer_for
 from fairvolt.operator.spreading import give_together
 
@@ -54,3 +56,23 @@ def test_a_scenarios_order_waits_for_the_token_that_a_rotation_brings(machines, 
     events = scripted_orders.scripted_orders(sunny(60, order(2, "pause")))
     scripted_orders.give_in_real_time(events, machines.folder, None, lambda: 2, never_closed)
     assert not answers
+
+
+@pytest.mark.parametrize("tasks", [["revoke ann"], ["rotate-keys"], ["revoke ann", "rotate-keys", "rotate-keys"]])
+def test_an_order_is_marked_for_good_once_its_key_is_revoked_or_rotated_out(machines, monkeypatch, tasks):
+    def marks_of_anns_pause():
+        signer, _ = signer_for(machines.folder, machines.folder.keys.token_path("ann"))
+        signed = signer.signed(Order(zone.number, 1, OrderKind.PAUSE, 0, 0).fact()).encode().hex()
+        machines.answer = lambda *_: Reply(200, HOLDS_NO_ORDER | {"signed": [signed], "devices": []})
+        return marks()
+
+    def marks():
+        return [each.get("author_revoked") for each in list_orders(Client(machines.folder), {name: zone}, 0).orders]
+
+    wait_for_busy_machines(monkeypatch)
+    name, zone = next(iter(machines.folder.zones().items()))
+    assert machines.do("token", "ann", "--may", "pause") == 0 and marks_of_anns_pause() == [None]
+    for task in tasks:
+        assert machines.do(*task.split()) == 0 and marks() == [True]
+    assert machines.do("token", "ann", "--may", "pause") == 0 and marks() == [True]
+    assert marks_of_anns_pause() == [None]

@@ -80,6 +80,10 @@ class Revocations:
         """Whether the holder was revoked after that serial number, even if it was then reissued."""
         return max(self.least(holder) * self.names(holder), self.last_reissue(holder)) > serial
 
+    def has_voided(self, badge: Badge) -> bool:
+        """Whether it was revoked or rotated out. A rotation drops the names of people, so the two look alike."""
+        return self.voids(badge) or self.is_revoked_since(badge.holder, badge.serial)
+
     def has_renewed(self, machine: int, since_serial: int) -> bool:
         """Whether that machine has a credential that counts, even if the one with that serial number does not."""
         if machine in self.exceptions:

@@ -83,7 +83,7 @@ def described_orders(client: Client, views: Mapping[str, ZoneView]) -> list[Json
 
     def is_void(signed: Fact) -> bool:
         author = author_of(signed)
-        is_revoked = author and revocations().is_revoked_since(author.holder, author.serial)
+        is_revoked = author and revocations().has_voided(author)
         return is_revoked or not is_authorized(signed, present_key)
 
     wall_clock_s = time.time() if client.has_agents else None
