@@ -9,6 +9,7 @@ benchmarks/models/cell_names.m
 import hashlib
 import secrets
 import threading
+from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -24,6 +25,7 @@ from fairvolt.wire.endpoint import rows_of
 _DIGEST_BYTES = 16
 NAME = np.dtype([("question", "<u8"), ("digest", f"V{_DIGEST_BYTES}"), ("verdict", "u1")])
 _ASKING_GAP_S = 0.1
+_MISSES_OF_THE_SLOW = 3  # another cell that lets more questions in a row run out cannot hear them
 
 
 class Verdict(IntEnum):
@@ -71,6 +73,7 @@ class Names:
         self._others, self._own, self._send, self._wake = others, own, send, wake
         self._outside = outside
         self._questions: dict[int, _Question] = {}
+        self._misses = Counter[int]()  # by process: the questions in a row that it has not wholly answered
 
     @contextmanager
     def holding(self, names: Sequence[str], timeout_s: float) -> Iterator[list[Finding]]:
@@ -84,6 +87,9 @@ class Names:
             if asked and names:
                 self._wake()
                 question.answered.wait(timeout_s)
+                for other in asked:
+                    has_missed = any((other, name) not in question.verdicts for name in digests)
+                    self._misses[other] = (self._misses[other] + 1) * has_missed
             yield [self._finding(question, name) for name in digests]
         finally:
             del self._questions[number]
@@ -113,12 +119,13 @@ class Names:
         self._tell(datagram.sender, answers)
 
     def _finding(self, question: _Question, name: bytes) -> Finding:
-        """A cell that is there, but slow, makes the finding unsure, so that it is asked again."""
+        """A cell that is there, but slow, makes the finding unsure, so that it is asked again a few times."""
         said = {other: question.verdicts.get((other, name)) for other in question.asked}
         if Verdict.TAKEN in said.values():
             return Finding.TAKEN
         free = {other for other, verdict in said.items() if verdict == Verdict.FREE}
-        if None in said.values() or not free.union(self._outside.grids).issuperset(self._others):
+        is_awaited = any(said[other] is None and self._misses[other] <= _MISSES_OF_THE_SLOW for other in said)
+        if is_awaited or not free.union(self._outside.grids).issuperset(self._others):
             return Finding.UNSURE
         return Finding.FREE if len(free) == len(self._others) else Finding.FREE_IN_THIS_CELL
 
