@@ -245,3 +245,8 @@ def test_a_letter_that_is_cut_short_is_none_and_one_that_asks_too_much_asks_for_
     body = Letter(1, 2, 3, True, False, False, np.full((2, 4), 600.0)).body()
     assert Letter.read(body[:-1]) is None
     assert Letter.read(body + b"later").bars.tolist() == [WIDEST.tolist()] * 2
+
+
+def test_a_meter_is_retired_whatever_it_reads(tmp_path):
+    run = play(village(tmp_path, [CAN]), 15, [{"at_s": 5, "kind": "retire", "devices": [METER]}])
+    assert run.summary["requests"]["acknowledged"] == 1

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fairvolt.control.registry.records import DeviceRecord
-from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE, SOLAR
+from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE, SENSOR, SOLAR
 
 METER_SHARE = 0.05  # of its kva: how far off a real inverter's own reading of power is taken to be, at most
 
@@ -34,6 +34,8 @@ class Rating(NamedTuple):
 
     def excess(self, record: DeviceRecord, measurement: np.void) -> float:
         """How far the output is past the rating, in kW or kvar, less rounding."""
+        if self.kind == SENSOR:  # what a meter reads is no output of its own
+            return 0.0
         kw, kvar = float(measurement["p_kw"]), float(measurement["q_kvar"])
         scale = record.scale * (record.enrolled or self.has_own_curve)
         # No command brings about what a roof gives by itself: in a sun over 1, or while it takes no part.
