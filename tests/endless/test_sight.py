@@ -155,6 +155,7 @@ SERIES = {
     "OftenOutOfBand": {"zone_out_of_band_seconds_total": ("0+60x30", "0+180x30"), "zone_devices": ("100x30",) * 2},
     "ProcessDown": {"up": ("1x30", "0x30")},
     "DevicesUnmeasured": {"zone_devices": ("9x30",) * 2, "zone_measured": ("5x30",) * 2, "zone_dark": ("4x30", "3x30")},
+    "LongDark": {"zone_dark": ("0x39 1x20", "1x60")},
     "SilentPeer": {"missing_peers": ("0x30", "1x30")},
     "DeafBox": {"zone_deaf": ("0x30", "1x30")},
     "Curtailing": {"zone_curtailed_kw": ("0x30", "6x30"), "zone_sun_kw": ("0x30", "100x30")},
@@ -184,7 +185,7 @@ def test_each_alert_fires_for_its_own_cause_and_no_sooner(tmp_path):
             "promql_expr_test": [
                 {
                     "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
-                    "eval_time": "29m",
+                    "eval_time": "59m" if alert == "LongDark" else "29m",
                     "exp_samples": [{"labels": f'{{alertname="Fairvolt{alert}"}}', "value": 1}] * fires,
                 }
             ],

@@ -3,7 +3,7 @@
 import math
 import threading
 import time
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
 from functools import reduce
 from typing import NamedTuple
@@ -30,6 +30,7 @@ _SUBTOTAL_BYTES = 46
 _PACKETS_BETWEEN_ROUNDS, _MOST_RIVALS = 120, 200
 _LEAST_GAP_S, _STALE_AFTER_GAPS = 2.0, 3
 _DISK_RECALL_S = 600.0
+_ROUNDS_OF_LATE_ANSWERS = 5  # a far box's answer may come when later rounds have ended
 _RATES = {"out_of_band_seconds_total": "out_of_band", "airtime_seconds_total": "airtime"}
 
 
@@ -38,6 +39,10 @@ class _Round(NamedTuple):
     ended_s: float
     subtotals: dict[int, Subtotal]  # by zone
     key: bytes = b""  # private, with which a reader checks the boxes' vouchers
+
+
+def _boxes_in(haul: Haul) -> int:
+    return sum(len(each.boxes) for each in haul.subtotals)
 
 
 class MeshSummary(Collector):
@@ -51,7 +56,7 @@ class MeshSummary(Collector):
         self._totals = defaultdict[int, Counter[str]](Counter)
         self._spells: list[tuple[float, float]] = []  # this box's own, lately: when, and how long
         self._key = b""
-        self._last, self._most = b"", 0  # the question that has ended, and how many answered it
+        self._ended = deque([b""], _ROUNDS_OF_LATE_ANSWERS)  # questions, the latest last
         self._failures, self._answered_s = 0.0, -math.inf
 
     def note(self, now_s: float, disk_failures: float) -> None:
@@ -78,9 +83,7 @@ class MeshSummary(Collector):
             self._key = (key := X25519PrivateKey.generate()).private_bytes_raw()
             self._relay.ask(now_s, question := FIGURES + key.public_key().public_bytes_raw())
             self._asking, self._asked_s, self._news_s, self._count = name_of(question), now_s, now_s, 0
-        elif (late := self._relay.collected(self._last)) and sum(
-            len(each.boxes) for each in late.subtotals
-        ) > self._count:
+        elif (late := self._relay.collected(self._ended[-1])) and _boxes_in(late) > self._count:
             self._collect(now_s, late)  # its mesh has grown since its settings were made
 
     def described(self) -> Json:
@@ -99,6 +102,7 @@ class MeshSummary(Collector):
             if self._is_stale:
                 return {"status": "heard", "zones": [], "is_current": False}
             timing = {"age_s": self._read_s - latest.began_s, "is_current": is_current}
+            timing["late_s"] = max(self._news_s + self._quiet_s - self._read_s, 0)  # for which answers may still come
             return {"status": "heard", "zones": zones, "key": latest.key.hex(), **timing}
 
     def page(self) -> str:
@@ -109,13 +113,14 @@ class MeshSummary(Collector):
         with self._lock:
             self._read_s = now_s = time.monotonic()
             age_s = now_s - self._latest.began_s
-            zones = {}
+            zones, boxes = {}, len(self._ever)
             for zone, count in Counter(self._ever.values()).items():
                 known = None if self._is_stale else self._latest.subtotals.get(zone)
                 subtotal = known or Subtotal(zone, frozenset(), {}, {})
                 zones[self._name(zone)] = figures = figures_in(subtotal) | self._totals[zone]
                 figures["devices"] += count - len(subtotal.boxes)  # one that has fallen silent is unmeasured
         yield GaugeMetricFamily("fairvolt_mesh_age_seconds", "Since the boxes were asked for these figures.", age_s)
+        yield GaugeMetricFamily("fairvolt_mesh_boxes", "The boxes that have answered since this one started.", boxes)
         for name, meaning in OF_ZONES.items():
             if values := {zone: own[name] for zone, own in zones.items() if name in own}:
                 yield labelled(f"zone_{name}", meaning, "zone", values)
@@ -134,9 +139,10 @@ class MeshSummary(Collector):
         return QUIET_HOPS * self._relay.pace.hop_s
 
     def _collect(self, now_s: float, haul: Haul) -> None:
-        if (count := sum(len(each.boxes) for each in haul.subtotals)) > self._count:
+        if (count := _boxes_in(haul)) > self._count:
             self._count, self._news_s = count, now_s
-        if count < max(self._settings.mesh_size, self._most) and now_s - self._news_s < self._quiet_s:
+        lately = map(_boxes_in, filter(None, map(self._relay.collected, self._ended)))
+        if count < max([self._settings.mesh_size, *lately]) and now_s - self._news_s < self._quiet_s:
             return
         zones = {each.zone for each in haul.subtotals}
         subtotals = {
@@ -146,7 +152,8 @@ class MeshSummary(Collector):
         for zone, subtotal in subtotals.items():
             self._ever |= dict.fromkeys(subtotal.boxes, zone)
             self._totals[zone].update({total: figures_in(subtotal)[rate] * passed_s for total, rate in _RATES.items()})
-        self._last, self._most = self._asking or self._last, count
+        if self._asking:
+            self._ended.append(self._asking)
         self._asking, self._latest = None, _Round(self._asked_s, now_s, subtotals, self._key)
 
     def _name(self, zone: int) -> str:

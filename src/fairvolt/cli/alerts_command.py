@@ -28,6 +28,15 @@ _JOB = """\
       - targets: [{target}]
         labels: {{ job: fairvolt }}
 """
+# An entry box that restarts forgets the boxes that are dead, and only the folder knows how many there should be.
+_MISSING_BOXES = """\
+      - alert: FairvoltBoxesMissing
+        expr: {boxes} - sum(fairvolt_mesh_boxes) > 0
+        for: 5m
+        labels: {{ severity: warning }}
+        annotations:
+          summary: '{{{{ $value }}}} boxes do not answer. `fairvolt status --all` says which.'
+"""
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -49,7 +58,9 @@ def main(args: argparse.Namespace) -> int:
     machines = [each for at, each in enumerate(folder.machines()) if each.number not in spare and at not in absent]
     token, path = args.token or folder.keys.token_path("reader"), "/metrics"
     access = persons_access(folder, folder.addresses(), token)
+    rules = (package_files("fairvolt.operator") / "alerts.yml").read_bytes()
     if isinstance(access, MeshAccess):  # scraping a dozen boxes would fill their channel
+        rules += _MISSING_BOXES.format(boxes=len(machines)).encode()
         machines, path = [*access.entry_boxes], MESH_METRICS_PATH
     job = partial(_JOB.format, authority=AUTHORITY, path=path)
     jobs = [
@@ -59,6 +70,6 @@ def main(args: argparse.Namespace) -> int:
     with files.Claim(args.out, ("prometheus.yml", "alerts.yml", AUTHORITY)) as claim, claim.replacing() as draft:
         (draft / AUTHORITY).write_bytes(folder.keys.authority_path.read_bytes())
         write_whole(draft / "prometheus.yml", "".join([_CONFIG, *jobs]).encode(), secret=True)
-        (draft / "alerts.yml").write_bytes((package_files("fairvolt.operator") / "alerts.yml").read_bytes())
+        (draft / "alerts.yml").write_bytes(rules)
     print(f"Start it with: prometheus --config.file {shlex.quote(str(args.out / 'prometheus.yml'))}")
     return 0

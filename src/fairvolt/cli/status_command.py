@@ -65,7 +65,7 @@ def main(args: argparse.Namespace) -> int:
     client = connect(args)
     if args.all:
         states = client.all_statuses(time.monotonic() + args.timeout)
-        code = code_of_whole(client.why_outdated, show(args, states.items(), _describe))
+        code = code_of_whole(client.why_not_all(), show(args, states.items(), _describe))
         if not client.listed_all:
             print("Installed devices may be missing: a grid process cannot list them.", file=sys.stderr)
             return code or _TRY_AGAIN_EXIT

@@ -46,7 +46,8 @@ class Keyring:
     @property
     def runs_on(self) -> dict[str, object]:
         """A caller sees by it whether its own folder is outdated."""
-        return self.edition or {"boxes": [*self.peers], "roster": self.roster}
+        witnesses = self.installation.get("witnesses", [])
+        return self.edition or {"boxes": [*self.peers], "roster": self.roster, "witnesses": witnesses}
 
     @property
     def has_caught_up(self) -> bool:

@@ -25,6 +25,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: '{{ $value }} controllers of zone {{ $labels.zone }} have no reading or no record. `fairvolt status --all` says why.'
+      - alert: FairvoltLongDark
+        expr: sum by (zone) (fairvolt_zone_dark) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $value }} devices of zone {{ $labels.zone }} have shown no power for 30 minutes. If the outage is over, they have failed.'
       - alert: FairvoltSilentPeer
         expr: fairvolt_missing_peers > 0
         for: 1m

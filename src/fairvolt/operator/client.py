@@ -23,7 +23,8 @@ from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations
 from fairvolt.operator.log import Json
 from fairvolt.operator.mesh_rounds import MeshRounds
-from fairvolt.operator.outdated import OUTDATED, why_outdated
+from fairvolt.operator.mesh_standing import mesh_figures
+from fairvolt.operator.outdated import OUTDATED, why_list_is_outdated, why_outdated
 from fairvolt.operator.patience import Patience
 from fairvolt.operator.roster import Roster
 
@@ -72,7 +73,13 @@ class Client:
     @property
     def why_outdated(self) -> str:
         """By the answers so far."""
-        return why_outdated(self._plan, self._access.runs_on)
+        return why_outdated(self._plan, self._access.runs_on) or why_list_is_outdated(self._cluster, self._access)
+
+    def why_not_all(self) -> str:
+        """As `why_outdated`. Over a mesh only the entry boxes' answers show that, so it counts who is there."""
+        if (reason := self.why_outdated) or not (self._absent and isinstance(self._access, MeshAccess)):
+            return reason
+        return why_list_is_outdated(self._cluster, self._access, mesh_figures(self._access, may_wait=True).boxes)
 
     @property
     def operator_keys(self) -> list[bytes]:

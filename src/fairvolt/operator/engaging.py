@@ -55,7 +55,7 @@ def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | 
             code = commands.report(args, rows, ask, _describe, at_once)
         if missed:
             print(f"{len(missed)} of {len(rows)} {undone}: {', '.join(map(repr, sorted(missed)))}", file=sys.stderr)
-    return commands.code_of_whole(client.why_outdated, code) if args.all else code
+    return commands.code_of_whole(client.why_not_all(), code) if args.all else code
 
 
 def _describe(answer: Json) -> str:

@@ -1,6 +1,7 @@
 """The zones' figures from a mesh's entry boxes, which have them added up on the way."""
 
 import time
+from collections.abc import Collection
 from typing import NamedTuple
 
 from fairvolt.host.api_client import call
@@ -23,15 +24,29 @@ class MeshFigures(NamedTuple):
     problems: list[str]
 
 
-def mesh_figures(access: MeshAccess, may_wait: bool) -> MeshFigures:
-    """Unless it `may_wait` for a round, it takes the last one that is not stale."""
-    found = MeshFigures([], set(), 0.0, [])
+def mesh_figures(access: MeshAccess, may_wait: bool, expected: Collection[int] = ()) -> MeshFigures:
+    """Unless it `may_wait` for a round, it takes the last one that is not stale.
+
+    An entry box ends a round once it has as many answers as it knows of boxes. One that was added may answer later.
+    """
+    found, late_s = _read(access, may_wait)
+    until_s = time.monotonic() + late_s * may_wait
+    while not found.boxes.issuperset(expected) and time.monotonic() < until_s:
+        time.sleep(_ASK_AGAIN_S)
+        found, _ = _read(access, may_wait)
+    return found
+
+
+def _read(access: MeshAccess, may_wait: bool) -> tuple[MeshFigures, float]:
+    """With the time for which more answers may come."""
+    found, late_s = MeshFigures([], set(), 0.0, []), 0.0
     for entry_box in (each for each in access.entry_boxes if each.number not in found.boxes):
         until_s = time.monotonic() + _LONGEST_ROUND_S
         while "zones" in (reply := call(entry_box.address, access.direct, FIGURES_PATH, None, _ENTRY_BOX_S)[1]):
             if reply["is_current"] or (reply["zones"] and not may_wait) or time.monotonic() > until_s:
                 break
             time.sleep(_ASK_AGAIN_S)
+        late_s = max(late_s, reply.get("late_s", 0))
         if "zones" not in reply:
             found.problems.append(f"the entry box {entry_box.name}: {reply.get('reason')}")
         for zone in (each for each in reply.get("zones", ()) if found.boxes.isdisjoint(each["boxes"])):
@@ -42,7 +57,7 @@ def mesh_figures(access: MeshAccess, may_wait: bool) -> MeshFigures:
             found.parts.append((zone["zone"], figures))
             found.boxes.update(zone["boxes"])
             found = found._replace(age_s=max(found.age_s, reply["age_s"]))
-    return found
+    return found, late_s
 
 
 def _is_vouched_for(access: MeshAccess, key: bytes, zone: Json, may_ask: bool) -> bool:

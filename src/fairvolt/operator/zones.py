@@ -20,7 +20,7 @@ from fairvolt.host.zone_watch import LONG_SPELL_S
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
 from fairvolt.operator.mesh_standing import mesh_figures
-from fairvolt.operator.outdated import why_outdated
+from fairvolt.operator.outdated import why_list_is_outdated, why_outdated
 from fairvolt.wire.addresses import Address, address_text
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import read_zones
@@ -48,9 +48,11 @@ def fleet_standing(
     serving = {at: address for at, address in addresses.serving.items() if at not in absent}
     parts, silent, age_s = defaultdict[str, list[Figures]](list), list[str](), 0.0
     answers: list[dict[str, Figures] | str]
+    heard = set[int]()
     if isinstance(access, MeshAccess):
-        added_up, heard, age_s, silent = mesh_figures(access, may_wait)
-        answers = [{} if box.number in heard else SILENT for at, box in enumerate(folder.machines()) if at in serving]
+        listed = [box.number for at, box in enumerate(folder.machines()) if at in serving]
+        added_up, heard, age_s, silent = mesh_figures(access, may_wait, listed)
+        answers = [{} if box in heard else SILENT for box in listed]
         for zone, figures in added_up:
             parts[zone].append(figures)
     else:
@@ -68,7 +70,7 @@ def fleet_standing(
         for zone, figures in answer.items():
             parts[names.get(zone, zone)].append(figures)
     is_placed = all(prepared[at] for at, answer in zip(serving, answers, strict=True) if isinstance(answer, str))
-    if outdated := why_outdated(plan, access.runs_on):
+    if outdated := why_outdated(plan, access.runs_on) or why_list_is_outdated(folder, access, heard):
         silent.append(outdated)
     knows_all = is_placed and not outdated  # or else any zone may have devices that nobody has counted
     zones = [row for zone in sorted(parts) if (row := _row(zone, parts[zone], knows_all))["devices"]]
