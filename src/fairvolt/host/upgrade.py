@@ -34,11 +34,11 @@ def hosts_data(folder: ClusterFolder, instead: Path | None) -> dict[int, Path]:
         paths = {host: folder.data_path("host", host) for host in range(folder.plan()["hosts"])}
         return {host: path for host, path in paths.items() if (path / FILE_NAME).exists()}
     owners = (re.match(r"host-([0-9]+)-of-", path.name) for path in instead.glob("*.owner"))
-    if not (owner := next(filter(None, owners), None)) or not (instead / FILE_NAME).exists():
+    if not (owner := next(filter(None, owners), None)):
         raise InputError(f"{instead}: holds no host's data. A grid process's needs no upgrade")
     if int(owner[1]) >= folder.plan()["hosts"]:
         raise InputError(f"{instead}: is of host {owner[1]}, which this folder does not list")
-    return {int(owner[1]): instead}
+    return {int(owner[1]): instead} if (instead / FILE_NAME).exists() else {}  # one that is yet to be added has none
 
 
 def upgrade_data(folder: ClusterFolder, host: int, data: Path) -> Upgraded:
