@@ -42,6 +42,10 @@ CUT, RETIRE = {"kind": "capacity", "device": "near"}, {"kind": "retire", "device
         ("all", [], "/v1/handover", {}, True),
         ("pause", [], "/v1/orders", {"kind": "order", "order": "pause"}, True),
         ("pause", [], "/v1/orders", {"kind": "order", "order": "resume", "signed": []}, False),
+        ("pause", [0], "/v1/orders", {"kind": "order", "order": "pause", "zone": "near"}, True),
+        ("pause", [0], "/v1/orders", {"kind": "order", "order": "pause", "zone": "far"}, False),
+        ("pause", [0], "/v1/orders", {"events": [{"order": "pause", "zone": at} for at in ("near", "far")]}, False),
+        ("switch", [0], "/v1/orders", {"kind": "told", "zone": "near"}, False),
     ],
 )
 def test_a_request_needs_its_verb_and_its_zone(verbs, zones, path, message, is_allowed):

@@ -21,7 +21,10 @@ _OF_ONE_DEVICE = REQUESTS_PATH, ENGAGE_PATH, RELEASE_PATH
 
 
 def why_out_of_scope(request: HttpRequest, scope: Scope, zone_of: Callable[[str], int | None] | None) -> str:
-    """Empty if it is in scope. A request that has no verb of its own takes a key for all verbs and all zones."""
+    """Empty if it is in scope. A request that has no verb of its own takes a key for all verbs and all zones.
+
+    `zone_of` goes by the name in a request: a device's at a host or a box, and a zone's at a grid process.
+    """
     try:
         message = request.json_object()
     except InputError:
@@ -30,12 +33,9 @@ def why_out_of_scope(request: HttpRequest, scope: Scope, zone_of: Callable[[str]
         if ("signed" in message or "zones" in message) and not message.keys() & {"kind", "events"}:
             return ""  # each is judged by its own signature
         notes = message["events"] if isinstance(message.get("events"), list) else [message]  # for the audit
-        verbs = (
-            "switch" if each.get("kind") == "told" else str(each.get("order", ALL))
-            for each in notes
-            if isinstance(each, dict)
+        return next(
+            filter(None, (_why_not_noted(scope, each, zone_of) for each in notes if isinstance(each, dict))), ""
         )
-        return next(filter(None, (_why_not(scope, verb) for verb in verbs)), "")
     listed = message.get("requests") if path == REQUESTS_PATH else None
     for each in listed if isinstance(listed, list) else [message]:
         fields: dict[str, Any] = each if isinstance(each, dict) else {}
@@ -47,6 +47,14 @@ def why_out_of_scope(request: HttpRequest, scope: Scope, zone_of: Callable[[str]
         if zone_of and (zone := zone_of(str(fields.get("device")))) is not None and not scope.reaches(zone):
             return "is not for the zone of that device"
     return ""
+
+
+def _why_not_noted(scope: Scope, note: dict[str, Any], zone_of: Callable[[str], int | None] | None) -> str:
+    """The audit believes a note, so one for another zone could excuse a breach there, or make one up."""
+    is_switch = note.get("kind") == "told"
+    zone = zone_of(str(note.get("zone")).strip()) if zone_of and not is_switch else None
+    why = _why_not(scope, "switch" if is_switch else str(note.get("order", ALL)))
+    return why or "is not for that zone" * (not scope.reaches(zone))
 
 
 def _why_not(scope: Scope, verb: str) -> str:

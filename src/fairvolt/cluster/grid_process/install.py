@@ -97,7 +97,8 @@ class InstallApi:
         self.closing = Closing(self._ledger, self.backing, self._stored, self._doubt)
         self.other_posts[CLOSING_PATH] = self.closing.answer
         self.first_route: Route = lambda *_: None
-        self._server = JsonServer(address, keys, self._route, {"/metrics": ProcessMetrics().page})
+        zones = {name: number for number, name in enumerate(scenario.zones)}
+        self._server = JsonServer(address, keys, self._route, {"/metrics": ProcessMetrics().page}, zones.get)
         self.port = self._server.port
 
     @property
