@@ -12,6 +12,7 @@
 `WMax` is a setting, so it lifts nothing. `VAMax` stays, and no percentage of vars counts from `WMax`, so the agent's vars are as before.
 
 - **Wear.** Limits may spend 12 of the 24 spare writes. After that a `WMax` that is too low goes back to the rating's, and commands alone hold the limit, as before. Sharing all 24 would have let a stream of limits take the caps from derates.
+- **A slip.** At first that held by default too, where no command can. A tester raised a limit from 43% to 45% with the writes spent, and the roof gave all that it could. There a rise may now spend up to 18, and after that `WMax` stays too low until a write has been regained.
 - **The ramp.** A command ramps the output down first, and then `WMax` is written. By default that command begins only below what the roof gives by itself, and only once the witnesses have stored the limit, so it lasts seconds. A rise cannot be ramped by default, as for a derate.
 - **A lost disk.** The record keeps the share of the limits that have no end, which rarely changes. A start keeps to that until its neighbors have told their orders. Otherwise each lost disk would lift the limit for seconds, at two writes. The share in force is not kept, since that would be a write to the witnesses every 5 minutes.
 

@@ -7,8 +7,8 @@ from rigs.boxes.driver_box import SOLAR_ROW, after
 from rigs.boxes.inverter_bench import eventually
 from rigs.boxes.standby_box import LEGACY, MODERN, engaged
 
+from fairvolt.agent.limit_cap import LIMITS_WRITES, RISING_WRITES
 from fairvolt.agent.set_points import Allowed
-from fairvolt.agent.standby import LIMITS_WRITES
 
 BY_DEFAULT = {"no_export_limit": False}
 
@@ -41,7 +41,8 @@ def test_it_is_reached_along_the_ramp_leaves_the_vars_and_outlasts_the_box(box, 
     writes = box.sent[sent:]
     capped_s = next(at_s for at_s, name, _ in writes if name == "WMax")
     ramp = [(at_s, whole * value / 100) for at_s, name, value in writes if name == "WMaxLimPct" and at_s < capped_s]
-    assert 3 < ramp[0][1] < 4 and ramp[-1][1] < 1.2
+    before_s = box.sent[max(sent - 4, 0)][0]  # a poll or two before the limit came
+    assert 3.9 - (ramp[0][0] - before_s) < ramp[0][1] < 4.01 and ramp[-1][1] < 1.2
     assert all(kw - next_kw <= next_s - at_s + 0.05 for (at_s, kw), (next_s, next_kw) in pairwise(ramp))
     box.drive(0, -1, lambda: not box.driver.problem and box.driver.withheld_kw > 2.9)
     box.drive(0, -1, lambda: is_commanded(box) != bool(options))  # by default no command stays, to lift a home's own
@@ -79,11 +80,11 @@ def test_where_a_command_is_safe_one_leads_the_output_up_from_it(box, share):
     settles(box, 1, 1)
     limit(box, share)
     stored = whole if share == 1 else 5 * share
-    box.drive(0, -1, lambda: stored_kw(box) == pytest.approx(stored))
-    raised = max(at for at, (_, name, _) in enumerate(box.sent) if name == "WMax")
     settles(box, min(stored, 4), stored)
+    raised = max(at for at, (_, name, _) in enumerate(box.sent) if name == "WMax")
     limits_kw = [(at_s, stored * value / 100) for at_s, name, value in box.sent[raised:] if name == "WMaxLimPct"]
-    assert all(kw < 1.3 + 0.5 * (at_s - box.sent[raised][0]) for at_s, kw in limits_kw) and limits_kw[0][1] < 2.5
+    before_s = max(at_s for at_s, name, _ in box.sent[:raised] if name == "WMaxLimPct")
+    assert len(limits_kw) > 1 and all(kw < 1.1 + 0.5 * (at_s - before_s) for at_s, kw in limits_kw)
 
 
 def test_a_stream_of_higher_limits_leaves_half_of_the_writes_to_derates(box):
@@ -94,6 +95,18 @@ def test_a_stream_of_higher_limits_leaves_half_of_the_writes_to_derates(box):
         box.drive(0, 0, lambda share=share: box.gives(5 * share, 0)() and not standby.delay(box.driver.allowed, True))
     assert len(box.written("WMax")) - sent <= LIMITS_WRITES + 1
     assert stored_kw(box) in (whole, 3) and standby.can_cap and not standby.can_cap_a_limit
+
+
+def test_by_default_no_higher_limit_frees_it_however_many_writes_are_spent(box):
+    box = engaged(box, MODERN, SOLAR_ROW, **BY_DEFAULT)
+    limit(box, 0.2)
+    settles(box, 1, 1)
+    sent, standby = len(box.written("WMax")), box.driver.standby
+    for share in (0.2 + 0.02 * step for step in range(1, RISING_WRITES + 4)):
+        limit(box, 0.2, share)
+        box.drive(0, 0, lambda: not standby.delay(box.driver.allowed, True))
+        assert stored_kw(box) < 5 * share + 0.01 and box.driver.keeps_to(share)
+    assert LIMITS_WRITES < len(box.written("WMax")) - sent < RISING_WRITES and standby.can_cap
 
 
 def test_it_holds_through_a_pause(box):

@@ -16,7 +16,7 @@ from fairvolt.agent.controls import NotKept
 from fairvolt.agent.fitness import NO_MOST_VARS, objections
 from fairvolt.agent.inverter import is_same_cap
 from fairvolt.agent.kept_limit import LEAP_S
-from fairvolt.agent.limit_cap import LimitCap
+from fairvolt.agent.limit_cap import LIMITS_WRITES, LimitCap
 from fairvolt.agent.percentages import var_whole
 from fairvolt.agent.points import LIMIT_CONTROL, UNUSED, Point
 from fairvolt.agent.registers import InverterError, Refused
@@ -28,7 +28,6 @@ from fairvolt.agent.volt_var import Curves, differing
 from fairvolt.logs import log
 
 SPARE_WRITES, WRITE_EVERY_S = 24, 3600.0  # so at most 9,000 a year
-LIMITS_WRITES = SPARE_WRITES // 2  # once so many are spent, the rest are kept for derates and pauses
 
 _LOOK_EVERY_S = 60.0  # at the curve; the caps are read at each poll
 _SOON_S = 10.0
@@ -282,7 +281,7 @@ class Standby:
         wanted = rated = caps.for_rating(allowed.scale) if is_bound else installers
         if is_bound and not caps.are_rates:
             is_ready = not self.problem and self._state.now.lasting_share == allowed.lasting_share
-            wanted = self.limit.applied_to(rated, unit, allowed, self._spent_writes < LIMITS_WRITES, is_ready)
+            wanted = self.limit.applied_to(rated, unit, allowed, self._spent_writes, is_ready)
         else:
             self.limit.forget()
         wanted = {point: value for point, value in wanted.items() if not is_same_cap(value, shown[point])}
