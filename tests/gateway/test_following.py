@@ -4,6 +4,7 @@ import math
 import os
 
 import pytest
+from known_faults import StillBroken, still_broken
 from rigs.drills.gateway_histories import PERSON, START_S, STEP_S, Gateway, World
 
 from fairvolt.gateway.ieee2030_5 import steering
@@ -270,3 +271,16 @@ def test_the_orders_of_0_4_0_are_its_own_only_if_its_key_has_signed_them(world):
     Gateway(world, "first")
     assert shares_over(world, 20) == [0.3, 0.7]
     assert [order.id for *_, order in world.given if order.ended] == [order_id("sep-0123abcd-89abcdef")]
+
+
+@still_broken("the control's second order was given ahead, and only a gateway can take it back")
+def test_a_control_that_goes_on_lifts_no_limit_that_a_person_has_given_while_no_gateway_ran(world):
+    world.add("long", 0.9, 0, 600, primacy=2)
+    world.add("short", 0.5, 0, 100)
+    gateway = Gateway(world, "first")
+    world.run(20)
+    gateway.kill()
+    world.limit(PERSON, "emergency", 0, for_s=300)
+    if (seen := shares_over(world, 200)) == [0, 0.9]:
+        raise StillBroken
+    assert seen == [0]
