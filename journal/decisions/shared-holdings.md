@@ -13,6 +13,8 @@ A controller waits in the backlog once, and takes all that has come for it. Limi
 
 **A slip.** Checkpoints pickle a node, and weak dictionaries do not pickle. They are kept whole, since the backlog's pace depends on what has been worked out.
 
+**Relays.** With 1,000 zones of three devices, each controller relays for many. A limit to every zone then took 9.3 million calls, with the command's own. Comparing limits only within a zone, and skipping empty columns of digests, left 5.7 million.
+
 **Left.** A new holding copies its dictionaries, once for each zone. A sweep goes through the zone's orders once. A box reviews all its orders at each change, since its mark covers those that have run out.
 
 **Test.** `tests/orders/test_spent_orders.py` counts calls with 10 and with 3,000 spent orders.

@@ -8,6 +8,7 @@ from rigs.runs.ordered_zones import NAMES, NOON, sunny
 
 from fairvolt.commissioning.placement import place
 from fairvolt.control.facts.as_items import Kept
+from fairvolt.control.facts.holding import Holding, Offer
 from fairvolt.control.orders.order import Order, OrderKind, packed
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
@@ -112,3 +113,13 @@ def test_limits_that_come_faster_than_they_are_handed_out_hold_up_neither_the_la
         assert n < 20 or all(len(ids) == 1 and ids[0] > 90 + n for ids in host.listed())
     host.wait(0.8)
     assert host.listed() == {(139,)}
+
+
+def test_a_relay_compares_a_limit_only_with_those_of_its_zone():
+    def calls_for(zones):
+        offer = Offer(signed(limit(zones, 5)._replace(zone=zone).fact(), KEY) for zone in range(zones))
+        with counting() as calls:
+            offer.change_to(Holding())
+        return len(calls)
+
+    assert calls_for(200) < 15 * calls_for(20)

@@ -372,7 +372,8 @@ class Facts:
         known, digests = dict[tuple[int, ...], list[int]](), []
         for device, zones in zip(self._ids[rows].tolist(), self._digests.zones[rows].tolist(), strict=True):
             if (key := ((holder := self._holders[device]).holding.contents, *zones)) not in known:
-                known[key] = [holder.digest(zone) for zone in zones]
+                own = {zone: holder.digest(zone) for zone in {*zones}}  # most columns are empty
+                known[key] = [own[zone] for zone in zones]
             digests.append(known[key])
         if digests:
             self._digests.values[rows] = digests
