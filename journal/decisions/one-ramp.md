@@ -44,3 +44,28 @@ These still pass the ramp, and are known issues or limits of the design:
 - **Stored power limits that rise.** By default no limit may be written above them, and to raise them in steps would wear the flash. With `no_export_limit` we tried to put a limit in force first, and to raise `WMax` before `VAMax`. OpenDER slides a new limit down from its whole rating in 15 s, so the output went from 1.5 kW to 3.9, back to 1.9, and only then up the ramp. That is worse than one step. It needs a wait of 15 s before every raise is acknowledged, which was not built.
 - **`WMax` under a limit.** The limit is a share of `WMax`, and the two are in different models, so no request writes both. To lower `WMax` first dips the output until the next write, which followed within 10 ms on the bench. The other order would pass the derating.
 - **An inverter that takes a limit only when enabled anew** gives its full output at each new value, so it gets no steps.
+
+## Evidence
+
+`benchmarks/ramp_trials.py` has a judge that shares no code with the audit. It bounds the set-points, the first commands, and the real and reactive power over windows of 0.1 to 3 s.
+
+| kind | first seed | runs | passed a ramp |
+|---|---|---|---|
+| streets, before the change | 7730000 | 200 | 81, and the audit of that time saw a breach of safety in 15 |
+| streets | 7730000 | 1,700 | 0 |
+| fault schedules | 7720000 | 4,000 | 0 |
+| `as-built` without `hours`, with limits and a pause added | 7740000 | 120 | 0 |
+| `hardware` and `brief`, likewise | 7740000 | 90 each | 0 |
+
+Inverters took 512 late commands in part on the streets, and refused 44 as overtaken. In the schedules they took 34 in part.
+An earlier 600 streets had found two mistakes. A limit that passed a depth of exactly 0 in a sun of over 1 freed its roof for a tick, and the audit misjudged [a swap of curves](../bugs/own-curve-swapped-called-off-its-curve.md).
+
+These are paired campaigns from seed 7750000, before and after all of this and [the floor at volt-watt](../bugs/most-spill-below-own-volt-watt.md). Each side has its own audit.
+
+| family | seeds | broken before | after | bus-seconds before | after |
+|---|---|---|---|---|---|
+| `hardware`, without `big-zone` | 40 | 6 | 6 | 23,401 | 23,401 |
+| `as-built` with own curves, without `hours` and `large-feeder` | 60 | 18 | 19 | 42,596 | 42,601 |
+
+The new one is seed 7750058, which is unfair for 14 ticks as its zone's ratio begins to move. Neither device is curtailed.
+On 100 earlier seeds with `most_spill`, the floor at first added three cases of futile curtailment, and one each of needless curtailment and unfairness. The audit had counted as control's spill what the curve curtails with no control too.
