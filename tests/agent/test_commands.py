@@ -243,6 +243,7 @@ def test_with_the_files_that_prepare_writes_no_roof_spills_and_no_cut_lifts_an_e
     eventually(misses_its_spill, 60)
     assert watts_through_some_polls() == pytest.approx((2000, 2000), abs=20)
     assert not server.get(704, "WMaxLimPctEna")
+    assert boxes.operate("status", "--summary")[1][0]["curtailed_kw"] == 0
     code, said = boxes.says("set-capacity", NAMES[0], "--scale", "0.6")
     assert (code, "no_export_limit" in said) == (1, True), said
     assert watts_through_some_polls() == pytest.approx((2000, 2000), abs=20)
