@@ -19,7 +19,7 @@ def add_year_options(parser: argparse.ArgumentParser, out: str) -> None:
     add("--load-column", metavar="NAME", help="the same for the load")
     add("--full-sun", type=float, metavar="VALUE", help="the CSV value that means rated PV output (default: 1)")
     add("--peak-load", type=float, metavar="MULTIPLE", help="scale the load's peak to this times the tables' load")
-    add("--utc-offset-h", type=float, metavar="H", help="of the feeder's clock, for a CSV file in UTC")
+    add("--utc-offset-h", type=float, metavar="H", help="of the feeder's clock, for a file in UTC")
     add("--tilt", type=float, default=Roof().tilt, metavar="DEGREES", help="of the panels (default: %(default)g)")
     add("--azimuth", type=float, metavar="DEGREES", help="east of north (default: toward the equator)")
 

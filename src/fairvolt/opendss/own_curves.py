@@ -15,6 +15,7 @@ from fairvolt.units import KVAR_SHARE, SOLAR, TICK_S, Array
 _LAGS_TO_90_PERCENT = float(np.log(10))
 _RATED_RANGE_PU = (0.8, 1.25)
 _ENDS_PU = (0.5, 1.5)
+_HALF_A_STEP_PU = 5e-5  # our curves need rising voltages, so a step becomes a steep slope
 
 Control = dict[str, str]  # its properties
 
@@ -95,7 +96,9 @@ def _points(feeder: Feeder, name: str, rated_pu: float) -> tuple[Array, Array]:
     """OpenDSS carries a curve's first and last slopes on beyond its ends."""
     curves = feeder.dss.XYCurves
     curves.Name(name)
-    pu, shares = np.unique([*np.clip(curves.XArray(), *_ENDS_PU), *_ENDS_PU]), []
+    given, count = np.unique(curves.XArray(), return_counts=True)
+    corners = np.r_[given[count == 1], given[count > 1] - _HALF_A_STEP_PU, given[count > 1] + _HALF_A_STEP_PU]
+    pu, shares = np.unique([*corners.clip(*_ENDS_PU), *_ENDS_PU]), []
     for each in pu:
         curves.X(each)
         shares.append(curves.Y())

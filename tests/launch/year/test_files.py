@@ -65,6 +65,9 @@ SAME_LOAD = {
     "MVA": (lines("time,MVA", stamps(), LOAD * np.hypot(200, FEEDER.buses.load_kvar.sum()) / 1000), {}),
     "MWh of quarter hours": (lines("MWh", QUARTERS / 20), {}),
     "a zone in the name": (lines("Time (UTC-5),value", stamps(), LOAD), {"utc_offset_h": -5}),
+    "UTC by the option": (lines("time,value", stamps(later_h=6.5), LOAD), {"utc_offset_h": -6}),
+    "beside solar": (lines("time,Demand,Solar", stamps(), LOAD, SUN), {}),
+    "kW beside solar's": (lines("time,PV kW,Feeder kW", stamps(), SUN, 200 * LOAD), {}),
     "bare": (lines("", LOAD), {}),
     "a header": (lines("Load", LOAD), {}),
     "numbered": (lines("Hour,Mult", HOURS + 1, LOAD), {}),
@@ -97,6 +100,43 @@ def test_clocks_that_change_with_no_zone_are_read(read):
     assert hourly(read(lines("time,value", times, LOAD))).sum() == pytest.approx(LOAD.sum(), rel=1e-3)
 
 
+SUMMERS = {"America": (67, 305), "Europe": (88, 298), "Australia": (277, 95), "New Zealand": (270, 95)}  # days of 2025
+
+
+@pytest.mark.parametrize("keeps_both", [True, False])
+@pytest.mark.parametrize("place", SUMMERS)
+def test_daylight_saving_is_moved_to_standard_time(read, place, keeps_both):
+    forward, back = SUMMERS[place]
+    after, before = 24 * forward + 2 <= HOURS, 24 * back + 1 > HOURS
+    times = np.where(after & before if forward < back else after | before, stamps(later_h=1.5), stamps())
+    kept = HOURS if keeps_both else np.unique(times, return_index=True)[1]
+    weather = read(lines("time,value", times[kept], LOAD[kept]))
+    assert np.sort(abs(hourly(weather) - LOAD))[-4] < 0.007 and "daylight saving" in weather.notes[1]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_scattered_gaps_are_not_taken_for_daylight_saving(read, seed):
+    kept = np.random.default_rng(seed).random(8760) > 0.01
+    assert "daylight saving" not in read(lines("time,value", np.array(stamps())[kept], LOAD[kept])).notes[1]
+
+
+@pytest.mark.parametrize("later_h", [0.5, 6.5])
+def test_the_sun_itself_shows_whether_the_offset_is_meant_for_it(read, later_h):
+    weather = read(sun=lines("time,value", stamps(later_h=later_h), SUN), utc_offset_h=-6)
+    assert weather.sun == pytest.approx(read().sun)
+
+
+def test_an_offset_that_the_sun_needs_leaves_the_load_local_and_names_the_doubt(read):
+    sun, load = lines("utc,value", stamps(later_h=6.5), SUN), lines("time,value", stamps(), LOAD)
+    weather = read(load, sun, utc_offset_h=-6)
+    assert weather.load == pytest.approx(read().load) and "taken for the sun alone" in weather.notes[1]
+
+
+def test_the_notes_name_the_column_unit_and_clock(read):
+    note = read(lines("time,Load MW", stamps("%Y-%m-%dT%H:%M-05:00"), LOAD / 5)).notes[1]
+    assert "load_mw" in note and "whole feeder's MW" in note and "UTC-5" in note
+
+
 def test_a_missing_week_takes_the_days_beside_it_and_is_named(read):
     sun = SUN.astype(object)
     sun[100 * 24 + 12 : 107 * 24 + 12] = ""
@@ -114,6 +154,8 @@ REFUSED = {
     "a dated month": ({"load": lines("time,value", stamps(count=744), LOAD[:744])}, "no readings for 92%"),
     "two years": ({"load": lines("time,value", stamps(count=17_520), np.tile(LOAD, 2))}, "keep one year"),
     "two columns": ({"load": lines("time,a,b", stamps(), LOAD, LOAD)}, "name it with --load-column"),
+    "solar alone": ({"load": lines("time,Solar", stamps(), SUN)}, "no name for the load"),
+    "solar and another": ({"load": lines("time,Solar,Heat", stamps(), SUN, LOAD)}, "--load-column"),
     "no unit": ({"load": lines("", 400 * LOAD)}, "--peak-load"),
     "net load": ({"load": lines("", LOAD - SUN)}, "without their solar's output"),
     "UTC": ({"load": lines("time,value", stamps("%Y-%m-%dT%H:%MZ"), LOAD)}, "--utc-offset-h"),
@@ -157,6 +199,40 @@ def test_nsrdb_gives_what_tmy3_does_in_local_time_or_in_utc(greensboro, read, zo
     columns = data.ghi, data.dni, data.dhi, data.temp_air, data.wind_speed
     text = lines(head + "Year,Month,Day,Hour,Minute,GHI,DNI,DHI,Temperature,Wind Speed", times, *columns)
     assert read(sun=text).sun == pytest.approx(year_weather(FEEDER, Sources(path)).sun, abs=0.01)
+
+
+def nsrdb(data, later_h=0.5, zone_h=-5, **changed):
+    columns = {"GHI": data.ghi, "DNI": data.dni, "DHI": data.dhi, "Temperature": data.temp_air} | changed
+    columns = {name: each for name, each in ({"Wind Speed": data.wind_speed} | columns).items() if each is not None}
+    head = f"Source,Latitude,Longitude,Time Zone,Elevation,Local Time Zone\nNSRDB,36.1,-79.95,{zone_h},273,{zone_h}\n"
+    times = stamps("%Y,%m,%d,%H,%M", later_h=later_h)
+    return lines(f"{head}Year,Month,Day,Hour,Minute,{','.join(columns)}", times, *columns.values())
+
+
+def test_a_weather_file_with_global_irradiance_alone_is_read(greensboro, read):
+    whole, weather = (read(sun=nsrdb(greensboro[1], **each)) for each in ({}, {"DNI": None, "DHI": None}))
+    assert weather.sun.sum() == pytest.approx(whole.sun.sum(), rel=0.03) and "from its GHI" in weather.notes[0]
+
+
+@pytest.mark.parametrize(
+    ("column", "name", "mark"), [("Temperature", "temp_air", 99.9), ("Wind Speed", "wind_speed", 999)]
+)
+def test_marks_for_no_reading_are_not_weather(greensboro, read, column, name, mark):
+    data, in_june = greensboro[1], HOURS // 720 == 5
+    whole, weather = (read(sun=nsrdb(data, **each)) for each in ({}, {column: np.where(in_june, mark, data[name])}))
+    assert hourly(weather, 0)[in_june].sum() == pytest.approx(hourly(whole, 0)[in_june].sum(), rel=0.02)
+    assert "in 720 rows" in weather.notes[0]
+
+
+def test_a_weather_file_s_clock_is_held_against_its_sun(greensboro, read):
+    data = greensboro[1]
+    right = pytest.approx(read(sun=nsrdb(data)).sun, abs=0.01)
+    assert read(sun=nsrdb(data, later_h=5.5)).sun == right
+    assert read(sun=nsrdb(data, later_h=5.5, zone_h=0), utc_offset_h=-5).sun == right
+    with pytest.raises(InputError, match="--utc-offset-h"):
+        read(sun=nsrdb(data, later_h=5.5, zone_h=0))
+    with pytest.raises(InputError, match="3 h from the noon"):
+        read(sun=nsrdb(data, later_h=-2.5))
 
 
 def test_a_weather_file_that_is_cut_short_is_refused(greensboro, read):

@@ -11,8 +11,8 @@ from fairvolt.errors import InputError
 from fairvolt.launch.sites import study
 from fairvolt.launch.sites.breaches import Breaches
 from fairvolt.launch.sites.page import conclusion
-from fairvolt.launch.sites.ranking import ranked_sites
-from fairvolt.launch.sites.study import Question, sites
+from fairvolt.launch.sites.ranking import Site, ranked_sites
+from fairvolt.launch.sites.study import Plan, Question, sites
 from fairvolt.launch.year.figures import OUT_OF_BAND
 
 
@@ -48,6 +48,13 @@ def test_the_weak_homes_are_found_and_beat_a_random_choice_on_other_days(monkeyp
     assert np.flatnonzero(found.plan.scenario.devices.takes_part).tolist() == [3, 8]
     assert 'alone do about as well or better: "IEEE 1547"' in conclusion(found)
     assert "alone do less" in conclusion(replace(found, with_settings={"advised": found.by_count[1]}))
+
+
+@pytest.mark.parametrize("boxes", range(1, 7))
+def test_the_first_few_are_the_head_of_the_list(boxes):
+    plan = Plan(street(3), ("a", "b", "c"), [Site(row, False) for row in range(3)])
+    few = plan.first(boxes)
+    assert [*few.regulators, *few.homes] == [*plan.regulators, *plan.homes][: max(boxes, 4)]
 
 
 def test_more_boxes_than_inverters_are_refused():

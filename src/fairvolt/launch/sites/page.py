@@ -67,6 +67,7 @@ def notes(study: Sites) -> list[str]:
     feeder, days = study.plan.feeder, study.question.days
     return [
         *study.weather.notes,
+        *study.settings_notes,
         f"The sites were chosen on {days} days of the year, and the figures are of {days} others, which stand for all "
         "365. They are rough: `fairvolt year` on the scenario with these boxes gives them with their errors.",
         f"Radios reach {feeder.radio.range_m:,.0f} m. A PV system with no `most_spill` of its own is curtailed "

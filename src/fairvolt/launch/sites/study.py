@@ -10,7 +10,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid import hardware
 from fairvolt.launch.sites.breaches import Moments, breaches_in, moments_out
 from fairvolt.launch.sites.ranking import Site, ranked_sites
-from fairvolt.launch.year.alternatives import FAIRVOLT, IEEE_1547, NO_CONTROL, Alternative, alternatives
+from fairvolt.launch.year.alternatives import FAIRVOLT, IEEE_1547, NO_CONTROL, Alternative, alternatives, settings_notes
 from fairvolt.launch.year.days import Sample, sample_of
 from fairvolt.launch.year.figures import OUT_OF_BAND, totals
 from fairvolt.launch.year.study import USUAL_SPEED, days_without_boxes, hours_out_by_day, tallies_of, whole_days
@@ -66,9 +66,8 @@ class Plan:
         return with_regulators(boxed, MEMBER) if self.regulators else boxed
 
     def first(self, boxes: int) -> "Plan":
-        """Regulators go by the meters of homes, so too few boxes for both go to homes."""
-        regulators = self.regulators if boxes > len(self.regulators) else ()
-        return Plan(self.feeder, regulators, self.homes[: boxes - len(regulators)])
+        """As they are listed. Regulators go by the meters of homes, so the fewest are all of them and one home."""
+        return replace(self, homes=self.homes[: max(boxes - len(self.regulators), 1)])
 
 
 @dataclass(frozen=True)
@@ -81,6 +80,7 @@ class Sites:
     by_count: dict[int, Array]  # from no boxes up to all of the plan's
     at_random: list[Array]
     with_settings: dict[str, Array]  # by the name of an alternative that needs no boxes
+    settings_notes: list[str]
 
 
 def sites(
@@ -103,15 +103,19 @@ def sites(
         )
         plan = plans[min(tried, key=lambda name: tried[name][OUT_OF_BAND])]
 
-    counts = {f"first {count}": count for count in (max(round(each * question.boxes), 1) for each in _SHARES_OF_BOXES)}
+    firsts = {(few := plan.first(round(share * question.boxes))).boxes: few for share in _SHARES_OF_BOXES}
+    counts = {f"first {count}": count for count in firsts}
     draws = {f"draw {number}": number for number in range(question.draws)}
-    unboxed = {row.name: row for row in alternatives(feeder, (NO_CONTROL, IEEE_1547, ADVISED)) if not row.same_as}
-    worlds = unboxed | {name: _boxed(plan.first(count).scenario) for name, count in counts.items()}
+    rows = alternatives(feeder, (NO_CONTROL, IEEE_1547, ADVISED))
+    unboxed = {row.name: row for row in rows if not row.same_as}
+    worlds = unboxed | {name: _boxed(firsts[count].scenario) for name, count in counts.items()}
     worlds |= {name: _boxed(_at_random(feeder, question.boxes, draw)) for name, draw in draws.items()}
     found = figures_on("Measuring the gain", judging, worlds)
     by_count = {0: found[NO_CONTROL]} | {count: found[name] for name, count in counts.items()}
     with_settings = {name: found[name] for name in unboxed if name != NO_CONTROL}
-    return Sites(plan, weather, question, by_count, [found[name] for name in draws], with_settings)
+    return Sites(
+        plan, weather, question, by_count, [found[name] for name in draws], with_settings, settings_notes(rows)
+    )
 
 
 def _without_boxes(scenario: Scenario, question: Question) -> Scenario:
@@ -141,7 +145,7 @@ def _at_random(feeder: Scenario, boxes: int, draw: int) -> Scenario:
 
 
 def _boxed(scenario: Scenario) -> Alternative:
-    return Alternative(FAIRVOLT, scenario, has_boxes=True)
+    return Alternative(FAIRVOLT, replace(scenario, events=()), has_boxes=True)
 
 
 def _figures(

@@ -1,13 +1,16 @@
 """What a year is worked out for: each way to run the feeder."""
 
-from collections.abc import Sequence
+import json
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import cache
 
 import numpy as np
 
 from fairvolt.errors import InputError
+from fairvolt.scenario.boxes import with_boxes_on
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.overrides import with_overrides
 from fairvolt.scenario.problems import hint, quoted
 from fairvolt.simulation.options import ADVISED, MEMBER, OWN, varied
 
@@ -41,7 +44,8 @@ def alternatives(scenario: Scenario, names: Sequence[str]) -> list[Alternative]:
             raise InputError(f"rows: {quoted(name)} is not one of {', '.join(TITLES)}{hint(name, TITLES)}")
     if not names:
         raise InputError("rows: name at least one")
-    setup = cache(lambda regulators: varied(scenario, regulators=regulators))
+    scenario = replace(scenario, events=())
+    setup = cache(lambda name: with_years_advice(scenario) if name == ADVISED else varied(scenario, regulators=name))
     found: list[Alternative] = []
     for name in dict.fromkeys(names):
         rule, _, regulators = name.partition("+")
@@ -53,6 +57,31 @@ def alternatives(scenario: Scenario, names: Sequence[str]) -> list[Alternative]:
         own = Alternative(name, world, rule == FAIRVOLT)
         found.append(replace(own, same_as=next((each.name for each in found if _are_alike(each, own)), "")))
     return found
+
+
+def with_years_advice(scenario: Scenario) -> Scenario:
+    """A feeder has one sheet for a year, whatever weather its scenario shows and whichever inverters have a box."""
+    own = varied(scenario, regulators=OWN)
+    devices = replace(own.devices, most_spill=np.full(len(own.devices), np.nan))
+    plain = with_boxes_on(replace(own, devices=devices, events=(), solar=1.0, load=1.0), np.arange(len(devices)))
+    advised = varied(plain, regulators=ADVISED)
+    if not advised.regulators.advised:
+        return own
+    return with_overrides(replace(own, source_pu=advised.source_pu, regulators=advised.regulators), advised.overrides)
+
+
+def settings_notes(rows: Iterable[Alternative]) -> list[str]:
+    """The sheet that the advised rows used, in the keys of scenario.toml."""
+    advised = [row.scenario for row in rows if row.name.endswith(ADVISED)]
+    if not advised:
+        return []
+    if not advised[0].regulators.advised:
+        return ["No settings were found that do better than the feeder's own."]
+    sheet = [f"source_pu = {advised[0].source_pu:g}"]
+    for override in advised[0].overrides:
+        settings = (f"{key} = {json.dumps(value)}" for key, value in override.items() if key != "element")
+        sheet.append(f"{override['element']}: {', '.join(settings)}")
+    return [f"The advised settings are {'; '.join(sheet)}."]
 
 
 def with_ieee_1547(scenario: Scenario) -> Scenario:

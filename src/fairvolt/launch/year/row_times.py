@@ -48,6 +48,10 @@ def _is_utc(column: str) -> bool:
     return re.search(r"(utc|gmt)(?![_+]*0?[1-9])", column) is not None
 
 
+def names_local_time(column: str) -> bool:
+    return "local" in words_of(column) or (re.search("utc|gmt", column) is not None and not _is_utc(column))
+
+
 def _from_calendar(table: Table) -> Times:
     """A typical year's months come from many years, so a column of those is not read."""
     month, day = table.numbers("month", 1, 12), table.numbers("day", 1, 31)

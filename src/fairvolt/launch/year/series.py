@@ -1,12 +1,13 @@
 """A year of load or sun from a planner's CSV file."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.launch.year.row_times import CALENDAR, row_times, stamped_columns, words_of
+from fairvolt.launch.year.row_times import CALENDAR, names_local_time, row_times, stamped_columns, words_of
+from fairvolt.launch.year.summer_time import summer_shift_s
 from fairvolt.scenario import limits
 from fairvolt.scenario.csv_cells import column_name, column_names
 from fairvolt.scenario.csv_table import read_table
@@ -17,11 +18,18 @@ from fairvolt.scenario.year_clock import DAYS, MIDDLES_S, STEP_S, STEPS_A_DAY, Y
 from fairvolt.units import Array
 
 _NOT_VALUES = (*TIME_COLUMNS, "date", *CALENDAR, "index", "step")
-_USUAL_NAMES = ("value", "mult", "pu", "kw", "mw", "kwh", "mwh", "load", "sun", "solar", "pv", "ghi")
+_OWN_WORDS = {"load": {"load", "demand"}, "sun": {"sun", "solar", "pv", "ghi"}}
+_USUAL_NAMES = ("value", "mult", "pu", "kw", "mw", "kwh", "mwh", "load", *sorted(_OWN_WORDS["sun"]))
 _ROWS_A_DAY = (24, 48, 96, 144, 288, 1440)
 _LEAP_DAY = 59
 _LONGEST_LINE_S = 3 * 3600  # a longer gap is filled from other days
 _MOST_MISSING = 0.1
+
+# How a file's times were read, as a study says it.
+NO_TIMES = "Its rows have no dates, and were read from midnight on 1 January, in local standard time"
+NO_ZONE = "Its times name no zone, and were read as local standard time"
+_LOCAL = "Its times were read as local standard time"
+_SUMMER = "Its times follow daylight saving, and were moved to standard time"
 
 
 @dataclass(frozen=True)
@@ -30,6 +38,13 @@ class Series:
     column: str
     filled_h: float  # for which the file has no readings
     row_h: float  # from one reading to the next, as a rule
+    clock: str = NO_TIMES
+    was_in_utc: bool = False  # by the file's own word
+
+    def from_utc(self, utc_offset_h: float) -> "Series":
+        """For times that name no zone."""
+        values = np.interp(MIDDLES_S - 3600 * utc_offset_h, MIDDLES_S, self.values, period=YEAR_S)
+        return replace(self, values=values, clock=f"Its times were read as UTC, and moved to UTC{utc_offset_h:+g}")
 
 
 def read_series(path: Path, option: str, column: str | None = None, utc_offset_h: float | None = None) -> Series:
@@ -37,7 +52,7 @@ def read_series(path: Path, option: str, column: str | None = None, utc_offset_h
     if column is None and (values := _bare_numbers(path)) is not None:
         return gaps_filled(path, "", _evenly(path, len(values)), values)
     named, problems = [column_name(column)] if column else [], Problems()
-    names = column_names(path, {*named, *_NOT_VALUES, *_USUAL_NAMES})
+    names = column_names(path, {*named, *_NOT_VALUES, *_USUAL_NAMES, "demand", "kva", "mva"})
     if not names and not named:
         raise _no_column(path, option, "have no header that is known")
     read = [name for name in names if names.count(name) == 1 or name in (*_NOT_VALUES, *_USUAL_NAMES)]
@@ -47,8 +62,13 @@ def read_series(path: Path, option: str, column: str | None = None, utc_offset_h
     values = table.numbers(column, needed=False, default=np.nan, share=True)
     times = row_times(table, stamped)
     problems.raise_any()
-    t_s = _dated(path, times, utc_offset_h) if times else _evenly(path, len(values))
-    return gaps_filled(path, column, t_s, values)
+    if not times:
+        return gaps_filled(path, column, _evenly(path, len(values)), values)
+    t_s, clock = _dated(path, times, np.isfinite(values), utc_offset_h)
+    if clock == NO_ZONE and stamped and names_local_time(stamped[0]):
+        clock = _LOCAL
+    was_in_utc = times.scale == ZONED and not times.zone_s.any()
+    return replace(gaps_filled(path, column, t_s, values), clock=clock, was_in_utc=was_in_utc)
 
 
 def _bare_numbers(path: Path) -> Array | None:
@@ -63,10 +83,15 @@ def _bare_numbers(path: Path) -> Array | None:
 
 def _value_column(path: Path, option: str, names: list[str]) -> str:
     others = [name for name in names if name not in _NOT_VALUES]
-    usual = [name for name in others if not words_of(name).isdisjoint(_USUAL_NAMES)]
-    if "value" in others or len(usual or others) == 1:
-        return "value" if "value" in others else (usual or others)[0]
+    own, foreign = _OWN_WORDS[option], _OWN_WORDS["sun" if option == "load" else "load"]
+    possible = [name for name in others if words_of(name) & own or not words_of(name) & foreign]
+    usual = [name for name in possible if not words_of(name).isdisjoint(_USUAL_NAMES)]
+    likely = usual or [name for name in possible if words_of(name) & own or len(others) == 1]
+    if "value" in others or len(likely) == 1:
+        return "value" if "value" in others else likely[0]
     found = f"could be any of {', '.join(map(quoted, others))}" if others else "have no header that is known"
+    if others and not possible:
+        found = f"are under {', '.join(map(quoted, others))}, which is no name for the {option}"
     raise _no_column(path, option, found)
 
 
@@ -84,9 +109,9 @@ def _evenly(path: Path, count: int) -> Array:
     raise InputError(f"{path}: has {count:,} values and no dates; a year has 8,760 hours or 35,040 quarter hours")
 
 
-def _dated(path: Path, times: Times, utc_offset_h: float | None) -> Array:
+def _dated(path: Path, times: Times, has_reading: Array, utc_offset_h: float | None) -> tuple[Array, str]:
     if not times.scale:
-        return np.where(times.seconds <= YEAR_S, times.seconds % YEAR_S, np.nan)
+        return np.where(times.seconds <= YEAR_S, times.seconds % YEAR_S, np.nan), NO_TIMES
     if times.scale not in (ZONED, UNZONED):
         raise InputError(f"{path}: each time needs a date that can be read one way only, as in 2026-06-01 10:00")
     if times.scale == ZONED and utc_offset_h is None and not times.zone_s.any():
@@ -98,7 +123,12 @@ def _dated(path: Path, times: Times, utc_offset_h: float | None) -> Array:
         raise InputError(f"{path}: has {days:,} days; keep one year")
     if len(np.unique(local_s)) < (1 - _MOST_MISSING) * len(local_s):
         raise InputError(f"{path}: many rows have the same time; keep one series in a file, with its time of day")
-    return seconds_of_year(local_s)
+    if times.scale == ZONED:
+        return seconds_of_year(
+            local_s
+        ), f"Its times name their zone, and were put on the clock of UTC{ahead_s / 3600:+g}"
+    shift_s = summer_shift_s(local_s, has_reading)
+    return seconds_of_year(local_s - shift_s), _SUMMER if shift_s.any() else NO_ZONE
 
 
 def gaps_filled(path: Path, column: str, t_s: Array, values: Array) -> Series:

@@ -6,7 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
-from fairvolt.launch.year.alternatives import TITLES
+from fairvolt.launch.year.alternatives import TITLES, settings_notes
 from fairvolt.launch.year.figures import (
     BATTERY_KWH,
     BOX,
@@ -149,6 +149,7 @@ def notes(study: Year, prices: Mapping[str, float]) -> list[str]:
     priced = ", ".join(f"{name}={price:g}" for name, price in prices.items())
     return [
         *study.weather.notes,
+        *settings_notes(rows),
         f"{method}. {error}",
         *(f'On this feeder, "{row.title}" is the same as "{TITLES[row.same_as]}".' for row in rows if row.same_as),
         "All PV systems have the same sun, in quarter hours, so the seconds that a cloud costs are not counted. "

@@ -7,11 +7,12 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.launch.year.series import Series, read_series
-from fairvolt.launch.year.weather_files import Roof, read_sun, weather_format
+from fairvolt.launch.year.series import NO_ZONE, Series, read_series
+from fairvolt.launch.year.weather_files import NOON_H, Roof, brightest_h, read_sun, weather_format
 from fairvolt.scenario.day import HOME_LOAD_BY_HOUR
 from fairvolt.scenario.keys import LEVEL_RANGES
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.problems import quoted
 from fairvolt.scenario.profiles import NIGHT_OFFSET
 from fairvolt.scenario.year_clock import MIDDLES_S, STEP_S, STEPS_A_DAY, YEAR_S
 from fairvolt.units import Array
@@ -19,7 +20,7 @@ from fairvolt.units import Array
 _MOST_MULTIPLIER = 2.0  # a series that goes higher is in some unit
 _UNIT = re.compile(r"(?P<size>[km])(?P<kind>w|va)(?P<energy>h?)(?![a-z])")
 _STRAY_PEAK = 4.0  # times what the load stays under for 99% of the year
-_NOON_H = (10, 15)
+_USUAL_NOON_H = 12.5
 
 
 @dataclass(frozen=True)
@@ -56,7 +57,8 @@ class YearWeather:
 
 
 def year_weather(scenario: Scenario, sources: Sources) -> YearWeather:
-    (sun, of_sun), (load, of_load) = _sun(scenario, sources), _load(scenario, sources)
+    sun, of_sun, sun_was_in_utc = _sun(scenario, sources)
+    load, of_load = _load(scenario, sources, sun_was_in_utc)
     notes = (
         f"The sun is {of_sun}. PV could give {sun.sum() * STEP_S / 3600:,.0f} kWh a year for each kW.",
         f"The load is {of_load}. It runs from {load.min():.0%} to {load.max():.0%} of the tables' load.",
@@ -64,15 +66,20 @@ def year_weather(scenario: Scenario, sources: Sources) -> YearWeather:
     return YearWeather(sun, load, notes)
 
 
-def _sun(scenario: Scenario, sources: Sources) -> tuple[Array, str]:
+def _sun(scenario: Scenario, sources: Sources) -> tuple[Array, str, bool]:
+    """With its origin, and whether its file is known to be in UTC."""
     if (path := sources.sun) is None:
         if "year_sun" not in (scenario.circuit or {}):
             raise InputError(f"{scenario.name}: has no yearly shape of sun; give --sun a TMY3, NSRDB, EPW or CSV file")
-        return (scenario.circuit or {})["year_sun"].astype(float).clip(min=0), "the feeder's own yearly shape"
+        return (scenario.circuit or {})["year_sun"].astype(float).clip(min=0), "the feeder's own yearly shape", False
     if kind := weather_format(path):
-        series = read_sun(path, kind, sources.roof)
-        return series.values.clip(min=0), _origin(path, series) + f", on panels with a tilt of {sources.roof.tilt:g}°"
+        series, lacks = read_sun(path, kind, sources.roof, sources.utc_offset_h)
+        origin = _origin(path, series, f"on panels with a tilt of {sources.roof.tilt:g}°", *lacks)
+        return series.values.clip(min=0), origin, series.was_in_utc
     series = read_series(path, "sun", sources.sun_column, sources.utc_offset_h)
+    if series.clock == NO_ZONE and sources.utc_offset_h:  # the option may be meant for the load alone
+        readings = series, series.from_utc(sources.utc_offset_h)
+        series = min(readings, key=lambda each: abs(brightest_h(MIDDLES_S, each.values) - _USUAL_NOON_H))
     sun = series.values / (sources.full_sun or 1)
     if sun.max() > _MOST_MULTIPLIER:
         raise InputError(
@@ -81,16 +88,25 @@ def _sun(scenario: Scenario, sources: Sources) -> tuple[Array, str]:
         )
     if sun.min() < -NIGHT_OFFSET:
         raise InputError(f"{path}: falls to {series.values.min():g}; output must be positive, and a missing one empty")
-    hour = np.angle((sun * np.exp(2j * np.pi * MIDDLES_S / 86_400)).sum()) * 12 / np.pi % 24
-    if sun.max() > 0 and not _NOON_H[0] <= hour <= _NOON_H[1]:
+    hour = brightest_h(MIDDLES_S, sun)
+    if sun.max() > 0 and not NOON_H[0] <= hour <= NOON_H[1]:
         raise InputError(f"{path}: its sun is highest at about {hour:.0f} h; give local times, or their time zone")
-    return sun.clip(min=0), _origin(path, series)
+    return sun.clip(min=0), _origin(path, series, f"where {sources.full_sun or 1:g} is full sun"), series.was_in_utc
 
 
-def _load(scenario: Scenario, sources: Sources) -> tuple[Array, str]:
+def _load(scenario: Scenario, sources: Sources, sun_was_in_utc: bool) -> tuple[Array, str]:
     if path := sources.load:
-        series = read_series(path, "load", sources.load_column, sources.utc_offset_h)
-        load, origin = _as_multiplier(scenario, path, series, sources.peak_load is not None), _origin(path, series)
+        series, doubts = read_series(path, "load", sources.load_column, sources.utc_offset_h), []
+        if series.clock == NO_ZONE and sources.utc_offset_h:
+            if sun_was_in_utc:
+                doubts.append(
+                    "Warning: --utc-offset-h was taken for the sun alone. If the load's times are in UTC too, "
+                    "put UTC in the name of their column"
+                )
+            else:
+                series = series.from_utc(sources.utc_offset_h)
+        load, unit = _as_multiplier(scenario, path, series, sources.peak_load is not None)
+        origin = _origin(path, series, unit, *doubts)
     elif "year_load" in (scenario.circuit or {}):
         load, origin = (scenario.circuit or {})["year_load"].astype(float), "the mean of the feeder's own yearly shapes"
     else:
@@ -101,7 +117,8 @@ def _load(scenario: Scenario, sources: Sources) -> tuple[Array, str]:
     return load, origin
 
 
-def _as_multiplier(scenario: Scenario, path: Path, series: Series, will_be_scaled: bool) -> Array:
+def _as_multiplier(scenario: Scenario, path: Path, series: Series, will_be_scaled: bool) -> tuple[Array, str]:
+    """With the unit in which it was read."""
     if series.values.min() < 0 or series.values.max() == 0:
         raise InputError(
             f"{path}: falls to {series.values.min():g}; give the customers' load without their solar's output, "
@@ -112,18 +129,40 @@ def _as_multiplier(scenario: Scenario, path: Path, series: Series, will_be_scale
             f"{path}: has a stray peak on day {series.values.argmax() // STEPS_A_DAY + 1} of the year, far above its "
             "other readings; leave a false reading empty"
         )
-    load = series.values
+    load, read_as = series.values, "scaled by --peak-load" if will_be_scaled else "as a multiple of the tables' load"
     if unit := _UNIT.search(series.column):
-        whole = np.hypot(scenario.buses.load_kw.sum(), scenario.buses.load_kvar.sum() * (unit["kind"] == "va"))
-        load = load * (1000 if unit["size"] == "m" else 1) / (series.row_h if unit["energy"] else 1) / max(whole, 1e-9)
+        whole = load * (1000 if unit["size"] == "m" else 1) / (series.row_h if unit["energy"] else 1)
+        fixed, moving = (
+            each if unit["kind"] == "va" else complex(each.real) for each in _fixed_and_moving_kva(scenario)
+        )
+        # The multiplier at which the two add up to the file's value.
+        size, along = max(abs(moving), 1e-9), fixed * np.exp(-1j * np.angle(moving))
+        load = (np.sqrt((whole**2 - along.imag**2).clip(min=0)) - along.real) / size
+        name = unit["size"].replace("m", "M") + unit["kind"].upper() + unit["energy"]
+        read_as = f"as the whole feeder's {name}" + ", scaled by --peak-load" * will_be_scaled
+        if fixed:
+            read_as += f", of which {fixed.real:,.0f} kW are fixed loads"
+        if below_h := (load < -1e-6).sum() * STEP_S / 3600:
+            read_as += f" that alone draw more than the file has in {below_h:,g} hours"
+        load = load.clip(min=0)
     if load.max() > _MOST_MULTIPLIER and not will_be_scaled:
         raise InputError(
             f"{path}: would be {load.max():,.1f} times the tables' load at its peak; have kW or MW in the name of a "
             "column of the whole feeder's load, or scale it with --peak-load, such as 1 for the tables' load"
         )
-    return load
+    return load, read_as
 
 
-def _origin(path: Path, series: Series) -> str:
+def _fixed_and_moving_kva(scenario: Scenario) -> tuple[complex, complex]:
+    """The customers' load that ignores the multiplier, and that which follows it."""
+    if scenario.circuit is None:
+        return 0j, complex(scenario.buses.load_kw.sum(), scenario.buses.load_kvar.sum())
+    loads = scenario.circuit["loads"]
+    kva = np.where(loads["kva"].real >= 0, loads["kva"], 0)  # the rest are generators
+    return complex(kva[~loads["follows"]].sum()), complex(kva[loads["follows"]].sum())
+
+
+def _origin(path: Path, series: Series, unit: str, *more: str) -> str:
+    column = f", from the column {quoted(series.column)}" if series.column else ""
     filled = f", with {series.filled_h:g} hours that it lacks taken from the nearest days" if series.filled_h else ""
-    return f"that of {path.name}{filled}"
+    return ". ".join([f"that of {path.name}{column}, {unit}{filled}", series.clock, *more])

@@ -1,0 +1,48 @@
+"""Daylight saving in times that name no zone. It shows by an hour that is missing in spring or repeated in autumn."""
+
+import numpy as np
+
+from fairvolt.scenario.timestamps import DAY_S
+from fairvolt.scenario.year_clock import seconds_of_year
+from fairvolt.units import Array
+
+_HOUR_S = 3600
+_SUNDAY = 3  # 1970 began on a Thursday
+# The first days of the weeks in which clocks go forward and back: North America, Europe, Australia and New Zealand.
+_WEEKS = (("03-08", "11-01"), ("03-25", "10-25"), ("10-01", "04-01"), ("09-24", "04-01"))
+
+
+def summer_shift_s(local_s: Array, has_reading: Array) -> Array:
+    """How far each time, counted from 1970, is ahead of standard time."""
+    days, day = np.unique(local_s // DAY_S, return_inverse=True)
+    at_night = (local_s % DAY_S >= _HOUR_S) & (local_s % DAY_S < 4 * _HOUR_S)
+    rows, by_night = (np.bincount(day, each, len(days)) for each in (has_reading, has_reading & at_night))
+    usual, is_sunday = np.median(rows), days % 7 == _SUNDAY
+    if usual < 24:
+        return np.zeros(len(local_s))
+    is_short, is_long = rows == usual - usual / 24, rows == usual + usual / 24
+    lacks_night = by_night == np.median(by_night) - usual / 24
+    starts_s, found = seconds_of_year(days * DAY_S), []
+    for weeks in _WEEKS:
+        # A day more, since an hour 25 falls on the Monday.
+        spring, autumn = (_within(starts_s, first, length) for first, length in zip(weeks, (7, 8), strict=True))
+        short, long = spring & is_short, autumn & is_long
+        # Any meter may miss an hour, so that counts alone only on the very night, and if no other night lacks one.
+        signs = 2 * (short.any() and long.any()) + (long & is_sunday).any()
+        signs += int((short & is_sunday & lacks_night).any() and lacks_night.sum() == 1)
+        forward, back = _likeliest(short, spring & is_sunday), _likeliest(long, autumn & is_sunday)
+        if signs and forward.any() and back.any():
+            found.append((signs, starts_s[forward][0] + 2.5 * _HOUR_S, starts_s[back][0] + 2 * _HOUR_S))
+    if not found:
+        return np.zeros(len(local_s))
+    (_, from_s, to_s), t_s = max(found, key=lambda each: each[0]), seconds_of_year(local_s)
+    return _HOUR_S * ((t_s >= from_s) ^ (t_s >= to_s) ^ (from_s > to_s))
+
+
+def _within(starts_s: Array, first: str, days: int) -> Array:
+    first_s = seconds_of_year(np.array([np.datetime64(f"1970-{first}", "s")]).astype(float))
+    return (starts_s >= first_s) & (starts_s < first_s + days * DAY_S)
+
+
+def _likeliest(seen: Array, sundays: Array) -> Array:
+    return next((days for days in (seen & sundays, seen) if days.any()), sundays)
