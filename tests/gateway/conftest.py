@@ -1,4 +1,6 @@
+import time
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 from rigs.processes import real_cluster
@@ -7,6 +9,7 @@ from rigs.runs.ordered_zones import sunny
 
 from fairvolt.cli import main
 from fairvolt.cluster.prepare import prepare
+from fairvolt.gateway import desk
 from fairvolt.operator.client import Client
 from fairvolt.operator.order_list import list_orders
 from fairvolt.wire.zones import read_zones
@@ -54,3 +57,15 @@ class Site:
 def site(tmp_path):
     with ExitStack() as held:
         yield Site(held, tmp_path)
+
+
+@pytest.fixture
+def three_looks(monkeypatch):
+    """A desk's time runs out at its third look, so a control that fails has had its chance on any machine."""
+    looks, listing_in = [], desk._listing_in
+    monkeypatch.setattr(desk, "_listing_in", lambda *words: looks.append(None) or listing_in(*words))
+    clock = SimpleNamespace(
+        time=time.time, sleep=time.sleep, monotonic=lambda: time.monotonic() + 1e6 * (len(looks) > 2)
+    )
+    monkeypatch.setattr(desk, "time", clock)
+    return looks

@@ -37,7 +37,7 @@ def test_a_machine_that_hangs_is_waited_for_in_one_round_and_one_that_refuses_is
 
 
 @pytest.mark.parametrize(("has_agents", "is_mostly_heard"), [(True, True), (True, False), (False, True)])
-def test_a_schedule_is_followed_while_most_boxes_answer(opened, monkeypatch, has_agents, is_mostly_heard):
+def test_a_schedule_is_followed_while_most_boxes_answer(opened, three_looks, monkeypatch, has_agents, is_mostly_heard):
     view = SimpleNamespace(
         held={},
         replies=[],
@@ -51,5 +51,5 @@ def test_a_schedule_is_followed_while_most_boxes_answer(opened, monkeypatch, has
     monkeypatch.setattr(Client, "has_agents", has_agents)
     is_sure = has_agents and is_mostly_heard
     assert (not opened.look(ZONE).why_partial) == is_sure
-    latch_off = opened.carry_out(set_points.SOURCE, [(ZONE, set_points.resume)], 30 if is_sure else 2)
+    latch_off = opened.carry_out(set_points.SOURCE, [(ZONE, set_points.resume)], 30)
     assert (latch_off == [desk.Outcome.ACKNOWLEDGED]) == is_sure

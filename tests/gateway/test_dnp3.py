@@ -201,7 +201,8 @@ def test_through_one_box_a_master_limits_pauses_and_resumes_a_road(tmp_path):
 
         assert master.limit(40) == "DOWNSTREAM_FAIL"  # its boxes only watch
         until(lambda: all_have("limit"))
-        assert master.limit(100) == master.limit(100) == master.switch("LATCH_ON") == "SUCCESS"
+        until(lambda: main(["engage", "--all", "--at-once", "5", "--cluster", str(mesh.office)]) == 0)
+        assert master.limit(40) == master.limit(40) == master.switch("LATCH_ON") == "SUCCESS"
         until(lambda: all_have("limit", "pause"))
         assert master.switch("LATCH_OFF") == "SUCCESS"
         until(lambda: all_have("limit"))

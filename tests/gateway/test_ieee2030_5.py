@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from rigs.processes.control_room import write_certificates
-from rigs.processes.real_cluster import logged, until
+from rigs.processes.real_cluster import QUIET_CORES, logged, until
 from rigs.processes.utility_server import percent, utility_server, watts
 from rigs.runs.ordered_zones import NAMES, ZONE
 
@@ -174,3 +174,33 @@ def test_controls_keep_their_times_though_the_gateway_dies(site, served):
         return ends_s and not near
 
     until(has_seen_one_through)
+
+
+@pytest.mark.real_time
+@pytest.mark.skipif(not QUIET_CORES, reason="needs cores of its own, as `make test` gives it")
+def test_in_real_time_a_short_control_is_ordered_once_completed_and_kept_to_the_second(site, served):
+    utility, settings = served
+    utility.default = watts(1000)
+    utility.add(1, watts(2000), 0, 3000)
+    site.start_fleet()
+    first = site.start_gateway(settings)
+    until(lambda: utility.responses.get(1) == [RECEIVED, STARTED] and len(site.orders("limit")) == 2)
+    given, second = {order["id"] for order in site.orders("limit")}, site.start_gateway(settings)
+    until(lambda: len(utility.responses[1]) == 4)
+    assert {order["id"] for order in site.orders("limit")} == given
+    first.kill()
+    del utility.controls[1]
+    utility.add(2, watts(2500), 0, 10)
+    until(lambda: utility.responses.get(2) == [RECEIVED, STARTED, COMPLETED] and in_force(site) == 0.2)
+
+    start_s = utility.add(3, watts(3000), 12, 6)
+    until(lambda: utility.responses.get(3))
+    second.kill()
+    seen = []
+    while time.time() < start_s + 10:
+        seen.append((time.time(), in_force(site), time.time()))
+        time.sleep(0.2)
+    # The server tells whole seconds, and controllers look at their limits once a second.
+    assert {share for _, share, then_s in seen if then_s < start_s - 1.5} <= {0.2}
+    assert {share for at_s, share, then_s in seen if at_s > start_s + 2.5 and then_s < start_s + 4.5} == {0.6}
+    assert in_force(site) == 0.2

@@ -40,8 +40,8 @@ class Street(Machines):
         self.starting = set()  # their controllers do not run yet
         self.desk = Desk(self.folder, personal_key(self.folder.path))
 
-    def control(self, plan, timeout_s=LONG_S):
-        return self.desk.carry_out(set_points.SOURCE, [(ZONE, plan)], timeout_s)[0]
+    def control(self, plan):
+        return self.desk.carry_out(set_points.SOURCE, [(ZONE, plan)], LONG_S)[0]
 
     def lose_all_but_the_first_copy(self, plan):
         """As if that had reached one box, which then fell silent."""
@@ -103,9 +103,9 @@ def test_a_pause_whose_id_a_short_list_has_made_stale_is_planned_anew(street, mo
     assert [each.kind for each in street.in_force()] == [OrderKind.PAUSE]
 
 
-def test_a_latching_off_is_not_confirmed_by_boxes_that_are_still_starting(street):
+def test_a_latching_off_is_not_confirmed_by_boxes_that_are_still_starting(street, three_looks):
     street.starting = {*street.all[1:]}
-    assert street.control(set_points.resume, 2) == Outcome.UNCONFIRMED
+    assert street.control(set_points.resume) == Outcome.UNCONFIRMED and len(three_looks) == 3
 
 
 def test_it_tells_why_a_zone_takes_no_orders_until_it_does_again(street, monkeypatch):
