@@ -1,8 +1,10 @@
 """An export limit with no end is held in a roof's stored power limit, so it outlasts the box."""
 
+from concurrent.futures import Future
 from itertools import pairwise
 
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.boxes.driver_box import SOLAR_ROW, after
 from rigs.boxes.inverter_bench import eventually
 from rigs.boxes.standby_box import LEGACY, MODERN, engaged
@@ -107,6 +109,36 @@ def test_by_default_no_higher_limit_frees_it_however_many_writes_are_spent(box):
         box.drive(0, 0, lambda: not standby.delay(box.driver.allowed, True))
         assert stored_kw(box) < 5 * share + 0.01 and box.driver.keeps_to(share)
     assert LIMITS_WRITES < len(box.written("WMax")) - sent < RISING_WRITES and standby.can_cap
+
+
+@pytest.mark.parametrize("options", [{}, BY_DEFAULT], ids=["no export limit", "by default"])
+def test_without_witnesses_it_rises_as_far_as_is_safe_and_ends_at_a_resume(box, options):
+    box = engaged(box, MODERN, SOLAR_ROW, **options)
+    whole = stored_kw(box)
+    limit(box, 0.2)
+    settles(box, 1, 1)
+    box.state.save_in_background = lambda **changes: Future()
+    limit(box, 0.2, 0.6)
+    if options:
+        box.drive(0, -1, lambda: "earlier export limit" in box.driver.problem)
+        assert stored_kw(box) == 1
+    else:
+        settles(box, 3, whole)
+    limit(box, 1)
+    settles(box, 4, whole)
+
+
+@still_broken("a command is a percentage of `WMax`, and the two cannot be written at once")
+def test_no_write_of_it_moves_the_command_that_is_in_force(box):
+    box = engaged(box, MODERN, SOLAR_ROW, told={"ramp_kw_s": 0.5})
+    limit(box, 0.2)
+    settles(box, 1, 1)
+    limit(box, 0.7)
+    settles(box, 3.5, 3.5)
+    raised = max(at for at, (_, name, _) in enumerate(box.sent) if name == "WMax")
+    kw = 3.5 * [value for _, name, value in box.sent[:raised] if name == "WMaxLimPct"][-1] / 100
+    assert kw <= 3.5
+    assert_mended(kw < 1.5, kw)
 
 
 def test_it_holds_through_a_pause(box):

@@ -31,12 +31,14 @@ SPARE_WRITES, WRITE_EVERY_S = 24, 3600.0  # so at most 9,000 a year
 
 _LOOK_EVERY_S = 60.0  # at the curve; the caps are read at each poll
 _SOON_S = 10.0
+_NOTING_S = 5.0  # then its witnesses are taken to be out of reach
 _SILENT_TIMERS = 3
 _BLOCK_WRITES = 6
 _SWITCHED_OFF = [0]  # a written value that no curve matches, for an installer's that an agent has only switched off
 _ANOTHERS = "another client has set a curve since"
 _KEEPS_CONTROLS = "Its inverter keeps an agent's revert timers and modes until it takes a write"
 _HIDES_CAP = "Its `WMax` or `VAMax` reads 0, which may hide an agent's cap: leave its box on until that ends"
+_HELD_LOW = "its `WMax` holds an earlier export limit until its neighbors have stored the new one"
 _NOT_PROBED = "an earlier version engaged it: release it, and engage it again"
 
 
@@ -66,7 +68,7 @@ class Standby:
         """It is not engaged with the unit that shows."""
         self.problem, self.holds_off, self._curve_is_back = "", False, False
         self.level_kw: float | None = None  # for the record to keep
-        self.limit = LimitCap()
+        self.limit, self._held_low_s = LimitCap(), math.inf
         self._allowed: Allowed | None = None
         self._curve_agrees: Allowed | None = None
         self._is_yet_to_come_off = self._shows_own_curve = False
@@ -165,6 +167,8 @@ class Standby:
             self._caps_agree = None
             return self._settle(unit, doubted) if is_noted else None
         changes = self._cap_changes(unit, allowed, is_off_grid)
+        if self._lifts_unnoted(unit, allowed, changes):
+            return
         self._caps_agree = allowed if not changes or (self.problem and allowed.enrolled) else None
         if self.misses_curve(unit) and allowed.enrolled and (allowed.scale < 1 or not allowed.idle):
             self._curve_agrees = None
@@ -180,6 +184,20 @@ class Standby:
                 self._note_rest(unit)
         elif is_noted and self._retry.is_due and not is_ramping:
             self._make(unit, changes, allowed.scale)
+
+    def _lifts_unnoted(self, unit: Unit, allowed: Allowed, changes: list[_Change]) -> bool:
+        """A limit must not outlast its order for want of witnesses. Only the installer's value needs no note."""
+        caps, now_s = unit.caps, time.monotonic()
+        rises = [each for each in changes if self.limit.held_kw < math.inf and each.value > each.entry[1]]
+        self._held_low_s = min(self._held_low_s, now_s) if rises else math.inf
+        if now_s < self._held_low_s + _NOTING_S or not self._retry.is_due:
+            return False
+        is_unbound = allowed.cap_share >= 1 or unit.inverter.has_no_export_limit
+        if not (is_unbound and caps.for_rating(allowed.scale) == caps.installers()):
+            self.problem = self.problem or _HELD_LOW
+            return False
+        self._write(unit, [each._replace(value=each.entry[0]) for each in rises])
+        return True
 
     def _settle(self, unit: Unit, doubted: list[Point]) -> None:
         """The record learns whose each of these caps is before any other write, which would note it as found."""
