@@ -265,6 +265,16 @@ def test_while_most_boxes_are_silent_the_rest_get_a_stricter_limit_and_no_looser
     assert shares_over(world, 70) == [0.2, 0.9]
 
 
+@pytest.mark.parametrize("can_follow", [True, False])
+def test_a_control_that_was_ordered_ahead_has_started_only_if_pv_systems_follow_it_by_then(world, can_follow):
+    world.add("later", 0.4, 100, 600)
+    gateway, world.can_follow = Gateway(world, "first"), not can_follow
+    world.run(50)
+    world.can_follow = can_follow
+    world.run(100)
+    assert gateway.told("later") == [RECEIVED] + [STARTED] * can_follow and len(world.given) == 1
+
+
 def test_the_orders_of_0_4_0_are_its_own_only_if_its_key_has_signed_them(world):
     world.limit("first", "sep-0123abcd-89abcdef", 0.3, for_s=600)
     world.limit(PERSON, "sep-0123abcd", 0.7, standing=True)

@@ -34,6 +34,7 @@ class World:
         )
         self.controls, self.defaults = {1: {}, 2: {}}, {1: (), 2: ()}  # by primacy
         self.held, self.authors, self.gateways, self.given = {}, {}, [], []
+        self.can_follow = True  # its PV systems
         self.is_half_dead = False  # most boxes are, but enough are left to acknowledge
         self.at_each_step = self.on_order = lambda *_: None
 
@@ -172,4 +173,6 @@ class Gateway:
             in_s, reason = max(begins_s - world.now_s, 0), self.owner(source).sealed(fields)["reason"]
             for_s = max(until_s - world.now_s - in_s, 1) if until_s else 0
             world.limit(self.name, fields["id"], fields["share"], in_s, for_s, "standing" in fields, reason)
-        return Outcome.UNCONFIRMED if fate < self.losses else Outcome.ACKNOWLEDGED
+        if fate < self.losses:
+            return Outcome.UNCONFIRMED
+        return Outcome.ACKNOWLEDGED if world.can_follow else Outcome.NOT_EVERYWHERE

@@ -46,6 +46,7 @@ class Follower:
     def __init__(self, zone: str) -> None:
         self._zone = zone
         self._acknowledged = set[_Key]()  # an order that the zone merely lists may be on one disk
+        self._waiting = set[_Key]()  # given ahead. Whether devices can follow them shows only once they bind
         self._unfollowed = set[_Key]()  # acknowledged, but by devices that cannot keep to them
         self._seen_s: dict[_Key, float] = {}  # first, on the monotonic clock
         self._vouched: dict[_Key, float] = {}  # the `asked_s` of the last schedule that each agreed with
@@ -62,7 +63,7 @@ class Follower:
         needs, leftovers, overridden = compare(wanted, listing, owner)
         listed = {order.name for order in own}
         forgotten = [order for order in self._disputed if order.name not in listed and order.until_s > now_s]
-        self._remember([*own, *forgotten], needs, schedule, looked_s)
+        self._remember([*own, *forgotten], needs, schedule, looked_s, now_s)
 
         live = {order.id for order in own if not order.is_ended}
         ends = [order for order in own if order.is_ended and order.until_s > now_s and order.id not in live]
@@ -110,14 +111,21 @@ class Follower:
         keys = [(self._names[id_], True) for id_ in order["ends"]] if "ends" in order else [(order["id"], False)]
         self._vouched |= {key: schedule.asked_s for key in keys if key not in self._seen_s}  # a repeat shows nothing
         self._acknowledged.update(keys * is_acknowledged)
+        self._unfollowed.difference_update(keys * is_followed)
         self._unfollowed.update(keys * (is_acknowledged and not is_followed))
         self._is_stuck = not is_acknowledged  # a zone that is full refuses orders until some have ended
 
-    def _remember(self, own: Sequence[Held], needs: Sequence[Need], schedule: Schedule, looked_s: float) -> None:
+    def _remember(
+        self, own: Sequence[Held], needs: Sequence[Need], schedule: Schedule, looked_s: float, now_s: float
+    ) -> None:
         self._names = {order.id: order.name for order in own}
         self._seen_s = {key: self._seen_s.get(key, looked_s) for key in map(_key, own)}
         self._acknowledged &= self._seen_s.keys()
         self._unfollowed &= self._seen_s.keys()
+        binding = {_key(order) for order in own if order.binds and not order.is_standing}
+        self._acknowledged -= self._waiting & binding  # so it is repeated
+        ahead = {(need.name, False) for need in needs if (need.held or need).begins_s > now_s}
+        self._waiting = (self._waiting & self._seen_s.keys() | ahead) - binding
         self._vouched = {key: at_s for key, at_s in self._vouched.items() if key in self._seen_s}
         self._vouched |= {_key(need.held): schedule.asked_s for need in needs if need.held}
         self._served = {need[:2] for need in needs if need.held or need[:2] in self._served}
