@@ -1,5 +1,7 @@
 # A higher limit freed a roof whose writes were spent
 
+The change that this concerns [was undone](../decisions/a-limit-outlives-its-box.md#why-it-was-undone), with its tests.
+
 **Found by** a tester, on the day that limits were first stored in `WMax`. With default settings a roof went from 2,580 to 5,400 W under a limit of 2,700 W.
 
 **Cause.** With no write left for limits, a `WMax` that was too low went back to the rating's, for a command to hold the limit. By default none can.

@@ -1,5 +1,7 @@
 # A standing limit died with its box, or was never followed
 
+The change that this concerns [was undone](../decisions/a-limit-outlives-its-box.md#why-it-was-undone), with its tests.
+
 **Found by** the known issues. A dead box's roof gave all that it could under an acknowledged limit, and a box with default settings followed no limit but 0.
 
 **Cause.** A limit lived only in a command with a revert timer, which may also lift the home's own export limit.

@@ -1,5 +1,7 @@
 # A stored limit could not end while a witness was down
 
+The change that this concerns [was undone](../decisions/a-limit-outlives-its-box.md#why-it-was-undone), with its tests.
+
 **Found by** a tester, on the day that limits were first stored in `WMax`. With one of two witnesses dead, a roof stayed at 10% under a limit of 80%, and after a resume.
 
 **Cause.** Each value of a cap is first stored on the witnesses, so that a later start knows it for an agent's.

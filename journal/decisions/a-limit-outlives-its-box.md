@@ -1,5 +1,7 @@
 # A limit outlives its box
 
+**This was built, and [undone](#why-it-was-undone) before its release.**
+
 **Problem.** A box held an export limit only by a command with a revert timer. So a dead box's roof gave all that it could. And since such a command may lift the home's own export limit, a box by default followed no limit but 0.
 
 | option | verdict |
@@ -32,3 +34,19 @@ Four real boxes with default settings, two of them engaged, on a mock of each se
 
 A roof without stored power limits, and a limit that has an end and is below the stored one, are still held by commands alone. By default they are not held at all, and the answer names the roof.
 Simulated inverters store no limit, so a dead controller's roof is free there.
+
+## Why it was undone
+
+Two testers found five bugs in it within 25 minutes, all in plain use or with one fault. Two were mended, and three were open.
+
+| find | state |
+|---|---|
+| With the writes spent, a higher limit [freed the roof](../bugs/a-higher-limit-freed-the-roof.md) | mended |
+| With a witness down, a roof [stayed at the standing limit](../bugs/a-stored-limit-needed-witnesses-to-end.md) | mended in part |
+| By default, falling limits 5 to 8 s apart dropped the command that held the one before: 4,200 W under a limit of 900 W | open. Keep the earlier `due_kw` while the next cap is not ready |
+| A command is a share of `WMax`, so a rise of `WMax` moved the output by +3,026 W and then -2,650 W, at a ramp of 200 W/s | open. Write the command for the new `WMax` first, as `rising_caps` does |
+| By default, the writes are spent after 12 controls, an hour of a utility's schedule. Then no lower limit is followed, and the standing one does not come back | open, and a fault of the design |
+
+The old bug is a limit that is not followed, which the answer now says, with exit code 3. The new ones were commands past the ramp, and limits that were said to hold and did not. Safety comes first, so the change went.
+
+A next attempt should not let timed limits move `WMax` at all by default, and needs a model of the inverter's output under seeded streams of limits before any box runs it. Reverting "Take back the export limit in WMax" restores the code and its tests.

@@ -17,7 +17,6 @@ from fairvolt.agent.terminal import Terminal
 from fairvolt.agent.var_sign import var_sign
 from fairvolt.control.mesh.census import Census
 from fairvolt.control.node import Node, Output
-from fairvolt.control.orders.order import Order as ZoneOrder
 from fairvolt.control.orders.order import is_limit, order_in
 from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.rating import METER_SHARE
@@ -61,7 +60,7 @@ class AgentNode(HostedNode):
         self.engager, self.terminal = Engager(driver, state), Terminal(settings.controller)
         driver.standby.rule_has_curves = bool(rule.payload)
         core.orders.public_key = settings.operator_public_key
-        self._was_current = self._has_heard_limits = False
+        self._was_current = False
         self.is_measured = False
         self.why_deaf: str | None = None
         self.commanding = False  # its latest command is meant for the inverter
@@ -108,31 +107,14 @@ class AgentNode(HostedNode):
             orders.recall(noted.order_mark)
         self._was_current = current
         ordered = self._is_idle, orders.reserve_soc(self._settings.id), orders.mark(self._settings.id)
-        share, lasting = self._limit_shares()
-        driver.limit_wanted = share
-        driver.allowed = record and Allowed(record.scale, record.enrolled, *ordered, lasting, max(share, lasting))
+        driver.allowed = Allowed(record.scale, record.enrolled, *ordered) if record else None
+        driver.limit_wanted = orders.export_limits.share(self._settings.id)
         self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
         if driven and self.is_measured and terminal.set_point:
             driver.order = Order(self.lease or 0, now_s, terminal.set_point)
         elif current and self.registry.holds_inverter and driver.order:  # or a derate would lapse meanwhile
             driver.order = driver.order._replace(at_s=now_s)
         return output
-
-    def _limit_shares(self) -> tuple[float, float]:
-        """Of the export limit in force, and of those with no end.
-
-        Any start may be on an old disk, so it keeps to its record's until its neighbors have told their orders.
-        """
-        orders, own, poll = self.core.orders, self.fleet.settings[0], self.core.poll
-        if own["kind"] != SOLAR or not (poll and orders.public_key):
-            return 1.0, 1.0
-        limits, device, noted = orders.export_limits, self._settings.id, self._state.now.lasting_share
-        lasting = min((limit.share for limit in limits.pending(device) if limit.until_s is None), default=1.0)
-        if not (self._has_heard_limits or self.core.facts.changed):  # or what it has heard is not in force yet
-            self._has_heard_limits = poll.has_caught_up(int(own["zone"]))
-        if noted < lasting and not self._has_heard_limits:
-            return min(limits.share(device), noted), noted
-        return limits.share(device), lasting
 
     def submit(self, request: Request) -> None:
         if nameplate := self._driver.nameplate:
@@ -173,32 +155,24 @@ class AgentNode(HostedNode):
         if reading := driver.reading:
             outputs.kw[0], outputs.kvar[0] = reading.p_kw, reading.q_kvar
         outputs.curtailed_kw[0] = driver.spilled_kw
-        outputs.limit_depth[0] *= self._drives and driver.keeps_to(driver.limit_wanted)
+        outputs.limit_depth[0] *= self._drives and not (driver.why_no_spill and driver.limit_wanted)
         return outputs
 
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
         answer = super().take_orders(request, ids)
         for state in answer.get("devices", ()) if self._settings.controller["kind"][0] == SOLAR else ():
             state["cannot_limit"] = self._cannot_limit(request)
-            if not (state["cannot_limit"] or self._driver.keeps_to(self._driver.limit_wanted)):
-                state["in_force"] = [id_ for id_ in state["in_force"] if id_ not in self._awaiting_cap(request)]
             state["only_watches"] = self.registry.is_current and self.engager.mode == "watching"
         return answer
 
-    def _awaiting_cap(self, request: OrderRequest) -> list[str]:
-        """The ids of the limits that only a cap can hold. Its witnesses must first store that."""
-        return [f"{limit.id:08x}" for limit in _limits_in(request) if limit.share == self._driver.limit_wanted]
-
     def _cannot_limit(self, request: OrderRequest) -> bool:
-        limits = _limits_in(request)
-        if all(limit.share == 1 for limit in limits):
+        shares = [order.share for order in map(order_in, filter(is_limit, request.facts)) if order and not order.ended]
+        if min(shares, default=1) == 1:
             return False
-        driver, is_in_hand = self._driver, self._drives or (self._has_let_go and self.lease is not None)
-        if not (is_in_hand and (allowed := driver.allowed) and allowed.enrolled):
-            return True
-        may_be_capped = [each for each in limits if each.until_s is None or each.share >= allowed.lasting_share]
-        will_be_capped = may_be_capped * driver.standby.can_cap_a_limit
-        return not all(limit in will_be_capped or driver.keeps_to(limit.share) for limit in limits)
+        is_in_hand = self._drives or (self._has_let_go and self.lease is not None)
+        return not (is_in_hand and (allowed := self._driver.allowed) and allowed.enrolled) or bool(
+            self._driver.why_no_spill and any(shares)
+        )
 
     def switch_version(self) -> int:
         """Boxes share only the wall clock."""
@@ -332,10 +306,6 @@ class AgentNode(HostedNode):
         if obeyed and followed_s >= _FOLLOWING_LAGS * own["lag_s"]:  # a meter that is off never shows the set-point
             self.core.note_taken(_ROW)
         return self.terminal.measure(tick, reading, driven and not handed_back, record, version * obeyed)
-
-
-def _limits_in(request: OrderRequest) -> list[ZoneOrder]:
-    return [order for order in map(order_in, filter(is_limit, request.facts)) if order and not order.ended]
 
 
 def _most_scale(own: np.void, nameplate: Rating) -> float:

@@ -145,11 +145,6 @@ class Driver:
         """The lease and version of its last command, and since when such a one has been in force without a lapse."""
         return self._first_written if time.monotonic() < self._held_until_s else _NOT_WRITTEN
 
-    def keeps_to(self, share: float) -> bool:
-        """Whether a roof that it drives does so under an export limit of that share."""
-        rated_kw = float(self._settings.controller["kw"][0]) * (allowed.scale if (allowed := self.allowed) else 1)
-        return not self.why_no_spill or not 0 < share < 1 or self.standby.limit.holds(share * rated_kw)
-
     def ask_for_probe(self, alone: bool = True) -> None:
         with self._asking:
             self.refusal, self.release_wanted, self.probe_wanted, self._alone = "", False, True, alone
@@ -328,7 +323,7 @@ class Driver:
                 is_ramping, stated = self.writing and self._values.scale > allowed.scale, unit.inverter.stated
                 self.standby.keep(unit, self.lease, self._is_off_grid, is_ramping)
             # A limit counts from `WMax`, so a new cap has just moved it too.
-            if self.writing and self._values.has_limit and unit.inverter.stated != stated:
+            if self.writing and LIMIT_CONTROL in unit.controls.in_force and unit.inverter.stated != stated:
                 self._poll_now(unit)
         except InverterError as error:
             if isinstance(error, Hushed) or not (self.writing and unit.ratings.is_derated(allowed.scale)):
@@ -375,9 +370,7 @@ class Driver:
             controls.note_left(seen)
         if allowed := self.allowed:
             unit.ratings.reserve_soc, self._is_derated = allowed.reserve_soc, allowed.scale < 1
-            self.standby.limit.output_kw = self.reading.p_kw if self.reading else math.inf
             self.standby.foresee(unit, allowed, self._is_off_grid)
-            self._values.capped_kw, self._values.kw_to_cap = self.standby.limit.held_kw, self.standby.limit.due_kw
             if self.let_go_scale is not None and not allowed.idle:  # as after any lapse, it may have been replaced
                 self._lose_lease()
         objected = objections(unit.inverter, controls)
@@ -546,7 +539,7 @@ class Driver:
         if self._first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
             self._first_written = self.lease, wanted.version, time.monotonic()
         problem = OTHER_METER_SIGN * doubts_vars or unit.ratings.oversized(wanted.scale) or self._values.problem
-        misses_limit = not self.keeps_to(self.limit_wanted)
+        misses_limit = bool(self.why_no_spill) and 0 < self.limit_wanted < 1
         return fault.text if fault else problem or NO_LIMIT * misses_limit or why_no_power * misses_power
 
     def _may_lapse(self, wanted: SetPoint, reading: Reading, unit: Unit) -> bool:

@@ -94,7 +94,6 @@ class Inverter:
         self._registers, self._access, self._lasting = registers, access, lasting
         self.identity = Identity.read(registers)
         self.make = self.identity.make
-        self.has_no_export_limit = self.identity.is_vouched_by(access.no_export_limit)
         self.volts = registers.implemented(chain(*points.VOLTAGES))
         self._limits = [point for point in chain(*_NAMEPLATE) if kind == BATTERY or point not in _BATTERY_LIMITS]
         self._limits += _RESERVES * (kind == BATTERY)

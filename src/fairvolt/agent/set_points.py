@@ -42,8 +42,6 @@ class Allowed(NamedTuple):
     idle: bool = False  # by an order, which takes its standby curve off
     reserve_soc: float = 0.0  # by an order
     order_mark: int = 0  # for its record to keep
-    lasting_share: float = 1.0  # of a roof's kw, by the export limits that have no end. The record keeps it too
-    cap_share: float = 1.0  # the same, or that of a higher limit for as long as it is in force
 
 
 class Capping(Enum):
@@ -62,7 +60,6 @@ class ControlValues:
         self.span: Span | None = None  # that the last commands leave to a battery's own job
         self.may_force_power = True  # else only a derate uses its control of power, and as mildly as it can
         self.limit_share = 1.0  # of its kw, that an export limit leaves a roof
-        self.capped_kw = self.kw_to_cap = UNUSED  # as in `LimitCap`
         self.may_leave_vars = False  # to its own settings, while only such a limit needs a command
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
@@ -96,16 +93,11 @@ class ControlValues:
         return self._battery.job.kw
 
     def ordered_kw(self, scale: float) -> float:
-        """Only a limit of 0 is sure to lift no export limit of the home's own, or a brief one on the way to a cap."""
-        if self._kind != SOLAR:
-            return UNUSED
-        if self.may_force_power or self.limit_share == 0:
-            # It stays with a cap until that has risen, and so can lead the output up from there.
-            return min(self.limit_share * self._kw * scale if self.limit_share < 1 else UNUSED, self.capped_kw)
-        return self.kw_to_cap if self.kw_to_cap < self._sun.free_kw else UNUSED
-
-    def _limited_kw(self, scale: float) -> float:
-        return min(self.ordered_kw(scale), self.capped_kw)
+        """Only a limit of 0 is sure to lift no export limit of the home's own."""
+        is_safe = self.may_force_power or self.limit_share == 0
+        return (
+            self.limit_share * self._kw * scale if self._kind == SOLAR and self.limit_share < 1 and is_safe else UNUSED
+        )
 
     def leave(self, scale: float) -> None:
         """No command is needed at this rating, so a later derate is a new one, and is reached along the ramp."""
@@ -125,7 +117,7 @@ class ControlValues:
             self._sun.follow(reading, self._last.get(LIMIT_CONTROL, UNUSED), LIMIT_CONTROL in in_force, curtails)
             self.level.follow(reading.at_s, self._sun.free_kw)
             self._fading.follow(reading, self._last.get(VAR_CONTROL, 0))
-            return reading._replace(sun_kw=min(self._sun.kw, self._limited_kw(self.scale)))
+            return reading._replace(sun_kw=min(self._sun.kw, self.ordered_kw(self.scale)))
         job_kw = self._battery.follow(reading, BATTERY_CONTROL in in_force, self._uses(BATTERY_CONTROL))
         return reading._replace(sun_kw=0.0, job_kw=job_kw, has_job=self._battery.job.has_shown)
 
@@ -136,10 +128,10 @@ class ControlValues:
 
     def withheld_kw(self, reading: Reading, ratings: Ratings, scale: float) -> float:
         """The sun that its rating or a limit keeps from a roof. Where it hides its sun, the most that this can be."""
-        if self._kind != SOLAR or not (ratings.is_derated(scale, reading.q_kvar) or self._limited_kw(scale) != UNUSED):
+        if self._kind != SOLAR or not (ratings.is_derated(scale, reading.q_kvar) or self.ordered_kw(scale) != UNUSED):
             return 0.0
         derated_kw = ratings.within({VAR_CONTROL: reading.q_kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
-        derated_kw, spilled_kw = min(derated_kw, self._limited_kw(scale)), self.spilled_kw
+        derated_kw, spilled_kw = min(derated_kw, self.ordered_kw(scale)), self.spilled_kw
         left_kw = reading.p_kw + spilled_kw
         is_held = left_kw > min(derated_kw, self._last.get(LIMIT_CONTROL, UNUSED) + spilled_kw) - METER_SHARE * self._kw
         # It may count its caps into what it calls available.

@@ -16,7 +16,6 @@ from fairvolt.agent.controls import NotKept
 from fairvolt.agent.fitness import NO_MOST_VARS, objections
 from fairvolt.agent.inverter import is_same_cap
 from fairvolt.agent.kept_limit import LEAP_S
-from fairvolt.agent.limit_cap import LIMITS_WRITES, LimitCap
 from fairvolt.agent.percentages import var_whole
 from fairvolt.agent.points import LIMIT_CONTROL, UNUSED, Point
 from fairvolt.agent.registers import InverterError, Refused
@@ -31,14 +30,12 @@ SPARE_WRITES, WRITE_EVERY_S = 24, 3600.0  # so at most 9,000 a year
 
 _LOOK_EVERY_S = 60.0  # at the curve; the caps are read at each poll
 _SOON_S = 10.0
-_NOTING_S = 5.0  # then its witnesses are taken to be out of reach
 _SILENT_TIMERS = 3
 _BLOCK_WRITES = 6
 _SWITCHED_OFF = [0]  # a written value that no curve matches, for an installer's that an agent has only switched off
 _ANOTHERS = "another client has set a curve since"
 _KEEPS_CONTROLS = "Its inverter keeps an agent's revert timers and modes until it takes a write"
 _HIDES_CAP = "Its `WMax` or `VAMax` reads 0, which may hide an agent's cap: leave its box on until that ends"
-_HELD_LOW = "its `WMax` holds an earlier export limit until its neighbors have stored the new one"
 _NOT_PROBED = "an earlier version engaged it: release it, and engage it again"
 
 
@@ -68,7 +65,6 @@ class Standby:
         """It is not engaged with the unit that shows."""
         self.problem, self.holds_off, self._curve_is_back = "", False, False
         self.level_kw: float | None = None  # for the record to keep
-        self.limit, self._held_low_s = LimitCap(), math.inf
         self._allowed: Allowed | None = None
         self._curve_agrees: Allowed | None = None
         self._is_yet_to_come_off = self._shows_own_curve = False
@@ -122,10 +118,6 @@ class Standby:
         """Its caps would hold a new derate."""
         return self._state.now.has_caps and self._has_spare_write
 
-    @property
-    def can_cap_a_limit(self) -> bool:
-        return self._holds_derates and self._spent_writes < LIMITS_WRITES and not self.problem
-
     def describe(self) -> str:
         state = self._state.now
         why_not = self._why_off if state.has_curve else state.no_curve or _NOT_PROBED
@@ -167,8 +159,6 @@ class Standby:
             self._caps_agree = None
             return self._settle(unit, doubted) if is_noted else None
         changes = self._cap_changes(unit, allowed, is_off_grid)
-        if self._lifts_unnoted(unit, allowed, changes):
-            return
         self._caps_agree = allowed if not changes or (self.problem and allowed.enrolled) else None
         if self.misses_curve(unit) and allowed.enrolled and (allowed.scale < 1 or not allowed.idle):
             self._curve_agrees = None
@@ -184,20 +174,6 @@ class Standby:
                 self._note_rest(unit)
         elif is_noted and self._retry.is_due and not is_ramping:
             self._make(unit, changes, allowed.scale)
-
-    def _lifts_unnoted(self, unit: Unit, allowed: Allowed, changes: list[_Change]) -> bool:
-        """A limit must not outlast its order for want of witnesses. Only the installer's value needs no note."""
-        caps, now_s = unit.caps, time.monotonic()
-        rises = [each for each in changes if self.limit.held_kw < math.inf and each.value > each.entry[1]]
-        self._held_low_s = min(self._held_low_s, now_s) if rises else math.inf
-        if now_s < self._held_low_s + _NOTING_S or not self._retry.is_due:
-            return False
-        is_unbound = allowed.cap_share >= 1 or unit.inverter.has_no_export_limit
-        if not (is_unbound and caps.for_rating(allowed.scale) == caps.installers()):
-            self.problem = self.problem or _HELD_LOW
-            return False
-        self._write(unit, [each._replace(value=each.entry[0]) for each in rises])
-        return True
 
     def _settle(self, unit: Unit, doubted: list[Point]) -> None:
         """The record learns whose each of these caps is before any other write, which would note it as found."""
@@ -252,9 +228,8 @@ class Standby:
             return False
         self._orders_noted, state = None, self._state
         level_kw = state.now.level_kw if self.level_kw is None else self.level_kw
-        news = {"order_mark": allowed.order_mark, "lasting_share": allowed.lasting_share, "level_kw": level_kw}
-        if any(getattr(state.now, name) != value for name, value in news.items()):
-            self._orders_noted = state.save_in_background(**news)
+        if (state.now.order_mark, state.now.level_kw) != (allowed.order_mark, level_kw):
+            self._orders_noted = state.save_in_background(order_mark=allowed.order_mark, level_kw=level_kw)
         return self._orders_noted is None
 
     def _note_rest(self, unit: Unit) -> None:
@@ -290,24 +265,16 @@ class Standby:
         caps, shown, now_s = unit.caps, unit.inverter.stated, time.monotonic()
         is_bound = allowed.enrolled and not is_off_grid
         if unit.inverter.zeroed & self._state.now.lasting.keys():
-            self.limit.forget()
             return self._cap_changes_beside_a_zero(unit, is_bound)
         if not (caps.points and self._state.now.lasting.keys() >= set(caps.points)):
-            self.limit.forget()
             return []
         installers = caps.installers()
-        wanted = rated = caps.for_rating(allowed.scale) if is_bound else installers
-        if is_bound and not caps.are_rates:
-            is_ready = not self.problem and self._state.now.lasting_share == allowed.lasting_share
-            wanted = self.limit.applied_to(rated, unit, allowed, self._spent_writes, is_ready)
-        else:
-            self.limit.forget()
+        wanted = caps.for_rating(allowed.scale) if is_bound else installers
         wanted = {point: value for point, value in wanted.items() if not is_same_cap(value, shown[point])}
         if wanted and (self._capped_scale < math.inf or self._caps_due_s == -math.inf):
             self._caps_due_s = now_s + _SOON_S
-        are_too_high = any(cap < shown[point] and not is_same_cap(cap, shown[point]) for point, cap in rated.items())
-        hold_rating = not wanted or (allowed.cap_share < 1 and not are_too_high)
-        self._capped_scale = allowed.scale if is_bound and hold_rating else math.inf
+        self._capped_scale = math.inf if wanted or not is_bound else allowed.scale
+        are_too_high = any(value < shown[point] for point, value in wanted.items())
         is_stuck = bool(self.problem) or not self._has_spare_write
         self._caps_fall_short = (are_too_high and is_stuck) or not allowed.enrolled
         needed = wanted

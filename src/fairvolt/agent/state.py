@@ -57,7 +57,6 @@ class State:
     level_kw: float = math.inf  # as in `ExportLevel`; an earlier release kept to none
     no_curve: str = ""  # why the probe has left it no standby curve
     order_mark: int = 0  # of the orders in force, which an old or empty disk would not show
-    lasting_share: float = 1.0  # likewise, what its export limits with no end leave a roof
 
     @property
     def as_found(self) -> dict[Point, Any]:

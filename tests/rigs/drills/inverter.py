@@ -39,15 +39,12 @@ class Driver:
         self.controller_waits, self.sees_twin, self.only_settings_remain = True, False, False
         self._inverter, self._state, self._clock, self._see_write = inverter, state, clock, see_write
         self._written, self.poll_needs_s = None, 0.0
-        self.barred_scales, self.withheld_kw = BarredScales(), 0.0
+        self.barred_scales, self.withheld_kw, self.spilled_kw = BarredScales(), 0.0, 0.0
         self._cycles = self._run()
 
     @property
     def first_written(self):
         return self._first_written if self._clock() < self._held_until_s else (0, 0, 0.0)
-
-    def keeps_to(self, share):
-        return True
 
     def ask_for_probe(self, alone):
         self.refusal, self.release_wanted, self.probe_wanted = "", False, True

@@ -1,0 +1,53 @@
+"""What a box answers when it is given a limit."""
+
+from dataclasses import replace
+
+import pytest
+from drill_agents import Street
+from orders.test_order_facts import KEY
+from rigs.drills.agent_links import LinkedStreet
+
+from fairvolt.control.orders.order import Order, OrderKind
+from fairvolt.control.orders.signatures import public_key_of, signed
+from fairvolt.host.order_desk import parse_orders
+from fairvolt.operator.giving import Giving
+from fairvolt.units import SOLAR
+from fairvolt.wire.zones import Zone
+
+BOXES = 5
+
+
+@pytest.fixture
+def street(tmp_path, monkeypatch):
+    def of_a_roof(street, device, settings_of=Street._settings):
+        (settings := settings_of(street, device)).controller["kind"] = SOLAR
+        return replace(settings, operator_public_key=public_key_of(KEY))
+
+    monkeypatch.setattr(Street, "_settings", of_a_roof)
+    with LinkedStreet(BOXES, tmp_path, monkeypatch) as street:
+        assert street.run(30, lambda: all(box._node.registry.is_current for box in street.boxes))
+        yield street
+
+
+def give(street, kind, **fields):
+    boxes = street.latest
+    number = int(boxes[0]._settings.controller["zone"][0])
+    giving = Giving({"order": kind, **fields}, Zone(number, {f"{each}": each for each in boxes}, [*boxes]), KEY)
+    for _ in range(4):
+        giving.take([box._node.take_orders(parse_orders(giving.message), {f"{at}": at}) for at, box in boxes.items()])
+        street.run(1.5)
+    assert giving.answer["status"] == "acknowledged"
+    return giving.answer
+
+
+def test_a_box_that_only_watches_is_named_as_one_that_cannot_follow(street):
+    answer = give(street, "limit", id="usual", share=0.4, standing=True)
+    assert answer["cannot_limit"] == answer["only_watch"] == [f"{box}" for box in range(BOXES)]
+
+
+def test_a_box_that_holds_no_limit_takes_a_shifted_one_only_if_it_is_passed_on(street):
+    node = street.latest[0]._node
+    limit = Order(int(node.fleet.settings["zone"][0]), 1, OrderKind.LIMIT, 0, 0)._replace(shift_s=3600)
+    message = {"zone": limit.zone, "signed": [signed(limit.fact(), KEY).encode().hex()]}
+    answers = [node.take_orders(parse_orders(message | more), {"0": 0}) for more in ({}, {"passed_on": True})]
+    assert [answer.get("signed") for answer in answers] == [None, message["signed"]]
