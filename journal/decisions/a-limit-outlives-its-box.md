@@ -50,3 +50,6 @@ Two testers found five bugs in it within 25 minutes, all in plain use or with on
 The old bug is a limit that is not followed, which the answer now says, with exit code 3. The new ones were commands past the ramp, and limits that were said to hold and did not. Safety comes first, so the change went.
 
 A next attempt should not let timed limits move `WMax` at all by default, and needs a model of the inverter's output under seeded streams of limits before any box runs it. Reverting "Take back the export limit in WMax" restores the code and its tests.
+
+[A patch](a-limit-outlives-its-box.patch) on top of that pairs each write of `WMax` with one of the percentage. In one run it took the jolt from +3,026 and -2,650 W to +420 and -517 W.
+By the code, a derating's write of `WMax` under a commanded limit moves that limit in the same way. That has not been measured.
