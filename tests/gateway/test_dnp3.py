@@ -186,6 +186,8 @@ def test_a_limit_and_a_pause_move_a_street_of_agents_while_the_gateway_is_killed
 
 def test_through_one_box_a_master_limits_pauses_and_resumes_a_road(tmp_path):
     with BoxMesh(tmp_path, boxes=5, loss=0, channel="none") as mesh, real_cluster.started() as start, masters() as dial:
+        for path in mesh.theirs.path.glob("agents/*.toml"):
+            path.write_text(path.read_text().replace("no_export_limit = false", "no_export_limit = true"))
         mesh.switch_on(*range(5))
         until(lambda: all("version" in state for state in mesh.truth().values()))
         key, port = personal_key(mesh.office), free_port()
