@@ -34,3 +34,8 @@ A port is reserved by TIME_WAIT, which lasts a minute. A test that killed a proc
 
 Several tests gave a command a second, and required one particular reason in its answer. On a slow machine the reason is first that a host is silent.
 `held_up` repeats such a command until it gives the reason, and requires exit code 3 every time. `settled` repeats only on exit code 3. Neither repeats a wrong answer.
+
+## Measured
+
+Each of the three tests above passed 60 runs of 60, six or eight at a time on five cores that other work also used.
+One round of all tests of real processes, with 28 workers on 16 cores, then found [one more](../bugs/a-slow-operator-called-disobedience.md) among 1,710.

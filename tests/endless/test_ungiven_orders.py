@@ -76,6 +76,7 @@ def test_so_it_is_in_the_record_of_another_machine(breaches, down, ungiven, foun
 
 
 @pytest.mark.parametrize("shares_the_record", [True, False])
+@pytest.mark.real_time
 def test_a_real_grid_process_0_is_killed_before_an_order_and_gives_it_late(tmp_path, monkeypatch, shares_the_record):
     def tick(name):
         return max((line["tick"] for line in logged(fleet.log(name), "progress")), default=0)
