@@ -155,8 +155,11 @@ class AgentNode(HostedNode):
         if reading := driver.reading:
             outputs.kw[0], outputs.kvar[0] = reading.p_kw, reading.q_kvar
         outputs.curtailed_kw[0] = driver.spilled_kw
-        outputs.limit_depth[0] *= self._drives and not (driver.why_no_spill and driver.limit_wanted)
         return outputs
+
+    def _limit_depths(self) -> Array | None:
+        follows = self._drives and not (self._driver.why_no_spill and self._driver.limit_wanted)
+        return super()._limit_depths() if follows else None
 
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
         answer = super().take_orders(request, ids)

@@ -166,7 +166,7 @@ class HostedNode:
         return self._as_synced(answer | votes(self.core, hosts, filter(None, [request.awaited])))
 
     def outputs(self) -> Outputs:
-        measured, depth = self.core.readings()[0], self.core.orders.export_limits.depth
+        measured, depth = self.core.readings()[0], self._limit_depths()
         columns = measured["p_kw"], measured["q_kvar"], self.core.scale
         depth = np.zeros(len(measured)) if depth is None else depth
         return Outputs._make(np.array([*columns, depth, -measured["cmd_kw"]], np.float32))
@@ -220,6 +220,12 @@ class HostedNode:
 
     def status(self, device: int) -> dict[str, Any]:
         status = with_bylines(self.core.status(device, self.up_to_date), self.core, device)
+        if (
+            "version" in status
+            and (depths := self._limit_depths()) is not None
+            and depths[row := self.core.row(device)]
+        ):
+            status["limit"] = round(1 - depths.item(row), 4)
         is_hindered = self.hindrance and status["state"] in ("starting", "unmeasured")
         return status | {"problem": self.hindrance} if is_hindered else status
 
@@ -229,6 +235,9 @@ class HostedNode:
 
     def counts(self) -> dict[str, int]:
         return self.core.counts() | {"disk_writes": self.disk.writes, "disk_failed_writes": self.disk.failed_writes}
+
+    def _limit_depths(self) -> Array | None:
+        return self.core.orders.export_limits.depth
 
     def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
         old_rows, self._order_states = self.core.grow(fleet, placement, relinked), None

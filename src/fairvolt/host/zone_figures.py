@@ -6,7 +6,7 @@ import numpy as np
 
 from fairvolt.compiled import Flags, Floats, Indices, array_of, clip, double, fmax, fmin, kernel
 from fairvolt.control.settings import SETTINGS, USUAL_FRAME_BYTES
-from fairvolt.signals import MEASUREMENT, OFF_GRID, REPORT, Why
+from fairvolt.signals import DISCONNECTED, MEASUREMENT, OFF_GRID, REPORT, Why
 from fairvolt.units import BATTERY, KVAR_SHARE, SENSOR, SOLAR, STEPPER, Array
 
 _COUNTS = ("devices", "measured", "dark", "alone", "paused", "opted_out", "out_of_band", "out_of_band_untimed")
@@ -75,12 +75,13 @@ def add_up(
             zone.voltage_min_pu, zone.voltage_max_pu = fmin(zone.voltage_min_pu, v_pu), fmax(zone.voltage_max_pu, v_pu)
             zone.measured += 1
             zone.alone += report.why == Why.FALLBACK.value
-            zone.paused += (report.why == Why.PAUSED.value) | (report.why == Why.OPTED_OUT.value)
+            is_left_alone = (report.why == Why.PAUSED.value) | (report.why == Why.OPTED_OUT.value)
+            zone.paused += is_left_alone
             zone.opted_out += report.why == Why.OPTED_OUT.value
             zone.ratios += report.ratio
             zone.kw += outputs.kw[row]
             zone.kvar += outputs.kvar[row]
-            if is_driving and own.kind < SENSOR and report.why not in (Why.PAUSED.value, Why.OPTED_OUT.value):
+            if is_driving and own.kind < SENSOR and reading.position != DISCONNECTED and not is_left_alone:
                 most_kvar = KVAR_SHARE * own.kva * outputs.scale[row]
                 zone.inject_headroom_kvar += fmax(fmin(most_kvar, own.most_kvar[0]) - outputs.kvar[row], 0)
                 zone.absorb_headroom_kvar += fmax(fmin(most_kvar, own.most_kvar[1]) + outputs.kvar[row], 0)

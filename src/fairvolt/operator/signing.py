@@ -36,10 +36,10 @@ def require_scope(signer: Signer, kind: str, zones: Mapping[str, Zone]) -> None:
         raise InputError(f"the key of {signer.name} is not for zone {barred[0]!r}")
 
 
-def byline_fields(name: str, reason: str) -> Json:
+def byline_fields(name: str, reason: str, reason_title: str = "--reason") -> Json:
     """Every box of the zone has to hear and keep these texts, so they must be short."""
     reason = " ".join(reason.split())
-    for option, text, most_bytes in (("--id", name, NAME_LIMIT_BYTES), ("--reason", reason, REASON_LIMIT_BYTES)):
+    for option, text, most_bytes in (("--id", name, NAME_LIMIT_BYTES), (reason_title, reason, REASON_LIMIT_BYTES)):
         if not text.isprintable() or len(text.encode()) > most_bytes:
             raise InputError(f"{option}: must be printable, and at most {most_bytes} bytes long")
     return {"reason": reason} if reason else {}

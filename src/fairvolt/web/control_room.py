@@ -5,11 +5,11 @@ import threading
 import time
 from collections.abc import Mapping
 from functools import partial
-from itertools import islice
 from pathlib import Path
 from typing import Any
 
 from fairvolt.errors import InputError
+from fairvolt.host.order_desk import ENDED
 from fairvolt.keys.scope import RESUME
 from fairvolt.keys.signer import Signer
 from fairvolt.operator.client import Client
@@ -19,6 +19,7 @@ from fairvolt.operator.order_commands import answer_lines, describe_terms, zone_
 from fairvolt.operator.order_list import IN_FORCE, list_orders
 from fairvolt.operator.ordering import give_by_hand
 from fairvolt.operator.signing import byline_fields, require_scope
+from fairvolt.scenario.order_events import order_id
 from fairvolt.web.watched import Watched
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.installed import read_installed
@@ -39,12 +40,11 @@ class ControlRoom:
     def orders(self) -> Json:
         return self._orders.latest()
 
-    def find(self, text: str) -> list[Json]:
+    def find(self, text: str) -> list[str]:
         """Devices of the tables, the very name first."""
         wanted, zones = text.strip().casefold(), self._connected()[1]
-        hits = [(name, zone) for zone, own in zones.items() for name in own.ids if wanted in name.casefold()]
-        best = sorted(hits, key=lambda hit: (len(hit[0]), hit[0]))
-        return [{"device": name, "zone": zone} for name, zone in islice(best, _MOST_FOUND)] if wanted else []
+        hits = [name for own in zones.values() for name in own.ids if wanted in name.casefold()]
+        return sorted(hits, key=lambda name: (len(name), name))[:_MOST_FOUND] if wanted else []
 
     def device(self, name: str) -> Json:
         with self._lock:
@@ -73,10 +73,15 @@ class ControlRoom:
             raise InputError("The page can only pause a zone, or end a pause.")
         client, zones = self._connected()
         require_scope(self.signer, kind, {each: zones[each] for each in zone_names([zone], zones)})
-        name = name.strip() or secrets.token_hex(4)
-        fields = {"order": kind, "zone": zone, **({"ends": [name]} if kind == RESUME else {}), "id": name}
-        giving = Giving(fields | byline_fields(name, reason), zones[zone], self.signer)
-        answer = give_by_hand(client, giving, _GIVING_S)
+        signer, name = self.signer, name.strip() or secrets.token_hex(4)
+        while True:
+            fields = {"order": kind, "zone": zone, **({"ends": [name]} if kind == RESUME else {}), "id": name}
+            giving = Giving(fields | byline_fields(name, reason, "The reason"), zones[zone], signer)
+            answer = give_by_hand(client, giving, _GIVING_S)
+            if kind == RESUME or answer.get("reason") != ENDED:
+                break
+            # It was resumed since the last press. A further press finds the same successor, and so repeats that.
+            name = f"{order_id('after ' + name):08x}"
         for watched in (self._orders, *self._devices.values()):
             watched.outdate()
         doubt = [f"Some machines may have been missed, since {client.why_outdated}."] * bool(client.why_outdated)
@@ -92,8 +97,12 @@ class ControlRoom:
     def _list_orders(self) -> Json:
         orders, unsure, *_ = list_orders(*self._connected(), time.monotonic() + _LISTING_S)
         standing = [order for order in orders if order["state"] == IN_FORCE or order["obeyed_by"]]
-        return {"orders": [order | {"terms": describe_terms(order)} for order in standing], "unsure": [*unsure]}
+        return {"orders": [order | {"terms": describe_terms(order)} for order in standing], "unsure": unsure}
 
     def _status(self, name: str) -> Json:
-        state = self._connected()[0].status(name)
+        client, zones = self._connected()
+        state = dict(client.status(name))
+        number = state.get("present_zone", None if state.get("moved_switches") else state.get("home_zone"))
+        state["zone"] = next((zone for zone, own in zones.items() if own.number == number), None)
+        state["zone_in_tables"] = next((zone for zone, own in zones.items() if name in own.ids), None)
         return state | {"orders": [order | {"terms": describe_terms(order)} for order in state.get("orders", ())]}

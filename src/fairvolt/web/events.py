@@ -9,7 +9,8 @@ import numpy as np
 from fairvolt.scenario.limits import MAX_DURATION_S, NEVER_S
 from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, Scenario
 from fairvolt.scenario.order_events import order_id
-from fairvolt.units import BATTERY, SOLAR
+from fairvolt.units import BATTERY, SOLAR, TICKS_PER_S
+from fairvolt.web.limit_spans import LimitChange, LimitSpan, limit_changes, limit_spans
 from fairvolt.web.orders import ends_by_time, order_names, unacknowledged
 
 _MOST_NAMED = 3
@@ -46,10 +47,12 @@ def events_for_page(
     events: Iterable[Sequence[Event]],
     requests: Iterable[dict[str, Any]] = (),
     until_s: float = np.inf,
+    limits_from_s: float = 0,
 ) -> list[dict[str, Any]]:
     """Each event once, though every region has its own part of it in `events`. Those that read alike are one.
 
     The run has got as far as `until_s`. Later events are only planned, and are left out.
+    Limits that had ended by `limits_from_s` may be missing.
     """
     events = list(events)
     parts: dict[tuple[float, str], list[tuple[Scenario, Event]]] = {}
@@ -67,6 +70,13 @@ def events_for_page(
         {"at_s": end_s, "text": f"The time is up for the order to {_ordered(fields, names)}"}
         for end_s, fields in ends_by_time(orders)
     ]
+    told += [
+        {"at_s": change.tick / TICKS_PER_S, "text": _limit_change(change)}
+        for change in limit_changes(limit_spans(orders))
+        if change.tick >= limits_from_s * TICKS_PER_S
+    ]
+    if limits_from_s:
+        told.append({"at_s": limits_from_s, "text": "Limits that ended before this are only in the report"})
     return sorted([*(row for row in told if row["at_s"] < until_s), *requests], key=lambda event: event["at_s"])
 
 
@@ -128,7 +138,19 @@ def _ordered(fields: Mapping[str, Any], order_name: Mapping[int, str]) -> str:
     ends = [order_name.get(order_id(name), name) for name in fields.get("ends", ())]
     what = _ORDERS[fields["order"]].format(**{**fields, "ends": _listed(ends)})
     what += f" for {fields['for_s']:,.0f} s" if "for_s" in fields else ""
+    what += " whenever no other limit holds" * bool(fields.get("standing"))
+    what += f", beginning in {fields['in_s']:,.0f} s" if fields.get("in_s") else ""
     return what + (f" (order {fields['id']})" if "id" in fields and "ends" not in fields else "")
+
+
+def _limit_change(change: LimitChange) -> str:
+    def named(span: LimitSpan) -> str:
+        name = f" (order {span.fields['id']})" if "id" in span.fields else ""
+        return f"the {'standing ' * span.is_standing}limit of {span.fields['share']:.0%}{name}"
+
+    _, zone, old, new = change
+    both = " takes the place of ".join(map(named, filter(None, (new, old))))
+    return f"In zone {zone}, {both}" + " begins" * (not old) + " ends, and none is left" * (not new)
 
 
 def _weather(kind: str, fields: Mapping[str, Any]) -> str:

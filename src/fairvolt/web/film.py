@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.audit.durability.limits import within_limits
 from fairvolt.audit.fairness.ratio_table import TOLERANCE
 from fairvolt.audit.fairness.ratios import Outputs, nearest_zero, table_kw
 from fairvolt.audit.physics.plant import Plant
@@ -33,6 +34,8 @@ _PER_UNIT = {
     "q_of_kva": 1000,
     "sun_of_kva": 1000,
     "derated_of_kva": 1000,
+    "withheld_of_kva": 1000,
+    "limit_depth": 1000,
     "scale": 1000,
     "soc": 1000,
     "soc_floor": 1000,
@@ -97,6 +100,9 @@ class Camera:
         self._plant.note_enrollments(block, row)
         derated_kw = self._plant.derated_kw(self._weather.at(tick)[0], block.scale[row], block.enrolled[row])
         devices, reserve = self._region.devices, ordered_reserves(self._orders, self._region.zones, tick)
+        soc_floor = np.maximum(devices.soc_floor, np.minimum(reserve[devices.zone], devices.soc_max))
+        self._plant.soc_kept[:] = self._plant.soc_maybe_kept[:] = soc_floor
+        instant, withheld_kw = within_limits(cut(block, row, row + 1), self._plant)
         values = {
             "bus_v_pu": rounded(bus_v_pu, self._band_pu),
             "v_pu": rounded(np.where(self._live.wires.off_grid, np.nan, block.v_pu[row]), self._band_pu),
@@ -105,22 +111,24 @@ class Camera:
             "q_of_kva": block.q_kvar[row] / self._kva,
             "sun_of_kva": block.sun_kw[row] / self._kva,
             "derated_of_kva": derated_kw / self._kva,
+            "withheld_of_kva": (0 if withheld_kw is None else withheld_kw[0]) / self._kva,
+            "limit_depth": block.limit_depth[row],
             "scale": block.scale[row],
             "soc": np.where(is_installed(self._region, block, row), block.soc[row], np.nan),
-            "soc_floor": np.maximum(devices.soc_floor, np.minimum(reserve[devices.zone], devices.soc_max)),
+            "soc_floor": soc_floor,
             "job_of_kva": np.where(self._has_job, block.job_kw[row] / self._kva, np.nan),
             "ratio": block.ratio[row],
             "why": np.where((block.epoch[row] == 0) & (block.why[row] == Why.IDLE), Why.WAITING, block.why[row]),
             "running": block.running[row] | (tick < _FIRST_REPORT_TICKS),
             "enrolled": block.enrolled[row],
             "service": block.service[row],
-            "standby": on_standby(cut(block, row, row + 1))[0],
+            "standby": on_standby(instant)[0],
             "silent_s": np.minimum(block.silent_ticks[row] // TICKS_PER_S, _LONGEST_SILENCE_S),
             "group": group,
             "air_load": self.air.load(block, row),
         }
         counts = {name: whole(values[name], per, size=4 if name == "group" else 2) for name, per in _PER_UNIT.items()}
-        by_zone = zip(_ZONE_PER_UNIT.items(), self._zone_ratios(cut(block, row, row + 1), group), strict=True)
+        by_zone = zip(_ZONE_PER_UNIT.items(), self._zone_ratios(instant, group), strict=True)
         counts |= {name: whole(ratios, per, size=2) for (name, per), ratios in by_zone}
         stress_pu = np.fmax.reduce(abs(bus_v_pu[self._watched] - sum(self._band_pu) / 2), initial=0)
         return Frame(tick, counts | self._wiring, float(stress_pu))

@@ -21,12 +21,14 @@ from fairvolt.web.server import Routes, Server
 PAUSED = "paused"
 
 _FIGURES = {"v_min_pu": 1e5, "v_max_pu": 1e5, "ratio": 1e4, "soc": 1e4, "curtailed_kw": 100, "air_load": 1e4}
+_FIGURES |= {"limit": 1e4}
 _FIGURES |= dict.fromkeys(("kw", "kvar", "inject_headroom_kvar", "absorb_headroom_kvar"), 10)
 _CHARTED = {
     **_FIGURES,
     **{f"{name}_of_seen": per_unit for name, per_unit in _FIGURES.items()},
     "out_of_band": 1,
     "out_at_least": 1,
+    "dark": 1,
 }
 _KEPT_LOOKS = 900
 _STALE_S = 10.0

@@ -5,7 +5,6 @@ import math
 import secrets
 import threading
 import time
-from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import cache, lru_cache
@@ -27,6 +26,7 @@ from fairvolt.web.bus_history import BusHistory
 from fairvolt.web.buttons import event_for
 from fairvolt.web.events import events_for_page
 from fairvolt.web.film import Frame, film_for_page
+from fairvolt.web.limit_spans import limit_spans
 from fairvolt.web.page import dashboard_page
 from fairvolt.web.requests import requests_for_page
 from fairvolt.web.server import Routes, Server
@@ -37,7 +37,7 @@ from fairvolt.web.viewfinders import Broken, Grown, Passed, Picture, Sighting, V
 from fairvolt.web.world import World
 
 _WATCHED_FOR_S = 10.0
-_SHOWN_LIMITS = 40
+_SHOWN_LIMITS = 500  # their latest events, besides those of the limits that still stand
 _PRESENT_FOR_S = 3.0  # a page asks more often than this, even while it reloads
 _HIDDEN_WAIT_S = 1.0  # a hidden tab's timers are throttled, so it waits here instead
 _MOST_NAMES = 8
@@ -77,7 +77,8 @@ class Dashboard:
         self._host_of = {} if hosts is None else dict(zip(ids.tolist(), hosts.tolist(), strict=True))
         self._requests: list[Mapping[str, Any]] = []
         self._events = [list(region.events) for region in regions]
-        self._limits = [deque[Event](maxlen=_SHOWN_LIMITS) for _ in regions]
+        self._limits = dict[tuple[int, str], Event]()  # once, though each region has them all
+        self._most_limits, self._limits_from_s = 2 * _SHOWN_LIMITS, 0.0
         self._grown = list(regions)
         self._latest: list[_Shot | None] = [None] * len(regions)
         self._summary: Mapping[str, Any] | None = None
@@ -126,7 +127,12 @@ class Dashboard:
                 self._broken = True
 
     def add(self, region: int, event: Event) -> None:
-        (self._limits if event.fields.get("order") == "limit" else self._events)[region].append(event)
+        if event.fields.get("order") == "limit":
+            self._limits.setdefault((event.tick, repr(event.fields)), event)
+            if len(self._limits) > self._most_limits:
+                self._forget_ended_limits()
+        else:
+            self._events[region].append(event)
         self._viewfinders.add(region, event)
 
     def is_watched(self) -> bool:
@@ -153,6 +159,16 @@ class Dashboard:
 
     def close(self) -> None:
         self._server.close()
+
+    def _forget_ended_limits(self) -> None:
+        limits = list(self._limits.values())
+        oldest, others = limits[-_SHOWN_LIMITS], [each for own in self._events for each in own if each.kind == "order"]
+        spans = (span for own in limit_spans([*others, *limits]).values() for span in own)
+        ended = (span for span in spans if max(span.ends_at, span.events[-1].tick) < oldest.tick)
+        forgotten = {id(event) for span in ended for event in span.events}
+        self._limits = {key: event for key, event in self._limits.items() if id(event) not in forgotten}
+        self._limits_from_s = oldest.at_s if len(self._limits) < len(limits) else self._limits_from_s
+        self._most_limits = len(self._limits) + _SHOWN_LIMITS
 
     def _begin_hour(self, region: int, tick: int) -> None:
         self._hours[region] = range(tick, tick + SHOWN_TICKS)
@@ -227,8 +243,8 @@ class Dashboard:
             told["moves"] = moves_for_page(self._moves)
         asked = requests_for_page(requests, unlogged)
         reached_s = max(self._now_s, summary["duration_s"] if summary and not self._rolls else 0)
-        events = [own + list(limits) for own, limits in zip(self._events, self._limits, strict=True)]
-        return told | {"events": events_for_page(self._regions, events, asked, reached_s)}
+        events = [self._events[0] + list(self._limits.values()), *self._events[1:]]
+        return told | {"events": events_for_page(self._regions, events, asked, reached_s, self._limits_from_s)}
 
     def _late_starts(self, findings: Sequence[Findings]) -> list[str]:
         from_s = max((first_s for found in findings for first_s in found.series.t_s[:1]), default=0)

@@ -15,6 +15,11 @@ def order_names(events: Iterable[Event]) -> dict[int, str]:
     return {order_id(name): name for name in (with_id(event)["id"] for event in events if event.kind == "order")}
 
 
+def is_sure(order: Event) -> bool:
+    """A scenario's is. One by hand is once it names its holders."""
+    return bool(order.fields.get("held_by", True) or order.fields.get("by_restore"))
+
+
 def unacknowledged(orders: Sequence[Event]) -> list[Event]:
     """One that is given by hand is recorded as it leaves, and again with its holders once it is acknowledged."""
     held = {_identity(event) for event in orders if event.fields.get("held_by") or event.fields.get("by_restore")}
@@ -22,13 +27,13 @@ def unacknowledged(orders: Sequence[Event]) -> list[Event]:
 
 
 def ends_by_time(orders: Sequence[Event]) -> list[tuple[float, Mapping[str, Any]]]:
-    """When each order with a `for_s` runs out, and its fields as first given, unless a resume comes before that."""
+    """When each timed order but a limit runs out, and its fields as first given, unless a resume comes first."""
     timed: dict[tuple[str, int], tuple[float, Mapping[str, Any]]] = {}
     for event in sorted(orders, key=lambda event: event.at_s):
         fields, zone = with_id(event), event.fields["zone"]
-        if "for_s" in fields:
+        if "for_s" in fields and fields["order"] != "limit":
             timed.setdefault((zone, order_id(fields["id"])), (event.at_s + lasts_s(fields), event.fields))
-        for name in fields.get("ends", ()) if fields.get("held_by", True) or fields.get("by_restore") else ():
+        for name in fields.get("ends", ()) if is_sure(event) else ():
             if event.at_s < timed.get(key := (zone, order_id(name)), (0, {}))[0]:
                 del timed[key]
     return list(timed.values())

@@ -1,9 +1,9 @@
 """Export limits: each roof keeps to the one in force, and gives up no sun for one that is not."""
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
@@ -51,7 +51,7 @@ class Limits:
     def take_superseded(self, limits: Sequence[GivenOrder], tick: int) -> list[GivenOrder]:
         """Those that a later one outlasts, which need not be followed any further."""
         superseded, covered_until = [], dict[tuple[int, bool], int]()
-        for limit in _by_precedence(limits):
+        for limit in by_precedence(limits):
             if limit.until <= covered_until.get(key := (limit.zone, limit.is_standing), -1):
                 superseded.append(limit)
                 for bound, pick in ((self._outdated.least, np.minimum), (self._outdated.most, np.maximum)):
@@ -95,7 +95,7 @@ class Limits:
         for latest in {limit.zone: limit for limit in sorted(limits, key=lambda each: each.given_at)}.values():
             outdated.least[latest.known], outdated.most[latest.known] = 1, 0
         least, most, is_open = outdated.least.copy(), outdated.most.copy(), np.ones(len(outdated.least), bool)
-        for limit in _by_precedence(limits):
+        for limit in by_precedence(limits):
             slack_ticks = CLOCK_SLACK_TICKS * (limit.begins_at > limit.given_at)
             if ticks[-1] >= limit.begins_at - slack_ticks:
                 rows, share = is_open & limit.may_bind, limit.fields["share"]
@@ -119,7 +119,19 @@ class Limits:
         return least, most
 
 
-def _by_precedence(limits: Sequence[GivenOrder]) -> list[GivenOrder]:
+class _Ranked(Protocol):
+    fields: Mapping[str, Any]
+    given_at: int
+    begins_at: int
+
+    @property
+    def is_standing(self) -> bool: ...
+
+
+_Limit = TypeVar("_Limit", bound=_Ranked)
+
+
+def by_precedence(limits: Sequence[_Limit]) -> list[_Limit]:
     """Of two that begin at once, a scenario's lower one wins. A record has those given by hand in their order."""
 
     def precedence(place: int) -> tuple[bool, int, int, float]:

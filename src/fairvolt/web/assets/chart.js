@@ -133,7 +133,7 @@ function indexAt(times, t) {
 const deadAt = (outages, t) => outages.reduce((sum, { from_s, to_s, buses }) => sum + (from_s <= t && t < to_s ? buses : 0), 0);
 
 class TimeChart {
-  /** `look`: title, unit (of the axis), least (its smallest range, by default the band), digits, and optionally band, limit and whole. */
+  /** `look`: title, unit (of the axis), least (its smallest range, by default the band), digits, and optionally band, limit, whole, and the nouns for what is `dead`. */
   constructor(parent, look, onSeek) {
     this.look = look;
     this.canvas = element("canvas", { role: "img", ariaLabel: `${look.title} against time` });
@@ -215,7 +215,7 @@ class TimeChart {
       event,
       element("b", {}, starts ? `${timeInWords(starts[i], 1)} to ${timeInWords(starts[i + 1] ?? lastS, 1)}` : timeInWords(times[i], 1)),
       ...this.named.map((line) => key(`${line.label}: ${fixed(line.values[i], this.look.digits)}`, line.color)),
-      ...(dead ? [`${counted(dead, "bus", "buses")} dead, and left out`] : []),
+      ...(dead ? [`${counted(dead, ...(this.look.dead ?? ["bus", "buses"]))} dead, and left out`] : []),
       ...near.map(({ at_s, text }) => `At ${timeInWords(at_s, 1)}: ${text}`),
     );
   }

@@ -58,6 +58,7 @@ function deviceFacts({ world, frame, isStale }, device) {
     if (besideJob) facts.push(["Program", `its owner's program has it ${job}`]);
   } else if (kva[device] > 0) {
     facts.push(["PV power", sunInWords(frame, device, kva[device])]);
+    if (frame.limit_depth[device]) facts.push(["Export limit", `withholds ${fixed(frame.withheld_of_kva[device] * kva[device], 2)} kW of that`]);
   }
   facts.push(["Group", groupInWords(world, frame, device)]);
   if (frame.island[device] >= 0) facts.push(["Rank", rankInWords(frame, world, device)]);
@@ -90,6 +91,6 @@ function drawDevice(view) {
     return show(world.buses.name[bus], "bus", [world.buses.watched[bus] ? "It has no device." : "It has no customer, so the band does not apply."], [["Voltage", voltageInWords(frame, bus)]]);
   }
   const role = roleOf(world, frame, device);
-  const why = [key(element("b", {}, `${role.name}.`), role.color, "dot"), ` ${role.text}`];
+  const why = [key(element("b", {}, `${role.name}.`), role.color, "dot"), ` ${roleInWords(role, 1 - frame.limit_depth[device])}`];
   show(world.devices.name[device], world.kinds[world.devices.kind[device]], why, deviceFacts(view, device));
 }

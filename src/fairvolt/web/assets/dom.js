@@ -58,6 +58,12 @@ function linkButton(text, onclick) {
   return element("button", { type: "button", className: "link", onclick }, text);
 }
 
+/** Hides a box's list of suggestions at Escape, or at a press anywhere else. */
+function closeWhenLeft(list, box) {
+  addEventListener("pointerdown", ({ target }) => (list.hidden ||= target !== box && !list.contains(target)));
+  addEventListener("keydown", ({ key }) => (list.hidden ||= key === "Escape"));
+}
+
 /** A legend entry. `shape` is a class of the style sheet: line, dash, area or dot. */
 function key(label, color, shape = "line") {
   const mark = span(`mark ${shape}`);

@@ -21,6 +21,7 @@ const FIGURES = {
   "highest, pu": ofAllOrSeen("v_max_pu", (pu) => fixed(pu, 4)),
   ratio: ofAllOrSeen("ratio", (ratio) => fixed(ratio, 2)),
   charge: ofAllOrSeen("soc", percent),
+  "export limit": ofAllOrSeen("limit", (share) => (share === 1 ? "none" : percent(share))),
   "curtailed, kW": ofAllOrSeen("curtailed_kw", (kw) => fixed(kw, 1)),
   "delivers, kW": ofAllOrSeen("kw", (kw) => fixed(kw)),
   "delivers, kvar": ofAllOrSeen("kvar", (kvar) => fixed(kvar)),
@@ -39,8 +40,8 @@ function fleetCharts() {
     [{ title: "Headroom", unit: "kvar", least: [0, 1], digits: 1 }, { inject_headroom_kvar: "up", absorb_headroom_kvar: "down" }],
     [{ title: "Charge", unit: "share", least: [0, 1], digits: 3 }, { soc: "all batteries" }],
     [{ title: "Curtailed", unit: "kW", least: [0, 1], digits: 1 }, { curtailed_kw: "all PV systems" }],
-    [{ title: "Airtime", unit: "share", least: [0, 0.1], digits: 3 }, { air_load: "mean load" }],
-  ].map(([look, labels]) => Object.assign(new TimeChart(byId("plots"), look), { labels }));
+    [{ title: "Airtime", unit: "share", least: [0, 0.1], digits: 3, ifEmpty: "no device reports a shared channel" }, { air_load: "mean load" }],
+  ].map(([look, labels]) => Object.assign(new TimeChart(byId("plots"), { ...look, dead: ["device", "devices"] }), { labels }));
 }
 
 /** While some devices are unseen, a line breaks off, and a dotted one stands for the rest. */
@@ -50,6 +51,10 @@ function fleetLines(chart, history) {
     const partial = { label: `${label.startsWith("all ") ? "" : `${label}, `}seen devices only`, values: ofSeen, color, dash: [2, 3] };
     return [{ label, values: history[name], color }, ...(ofSeen?.some(Number.isFinite) ? [partial] : [])];
   });
+}
+
+function fleetOutages({ t_s, dark }) {
+  return [...dark.keys()].filter((at) => dark[at] > 0).map((at) => ({ from_s: t_s[at], to_s: t_s[at + 1] ?? t_s[at], buses: dark[at] }));
 }
 
 const zoneRows = new Map(); // by name, made when first shown
@@ -103,7 +108,7 @@ async function startFleet() {
     if (!isLive) showStale((Date.now() - readAtMs) / 1000);
   };
   const choose = (zone) => {
-    room.zone = zone;
+    [room.zone, room.follow] = [zone, null];
     showTable();
     showOrders();
   };
@@ -112,7 +117,9 @@ async function startFleet() {
     if (!history?.t_s.length) return;
     const [startS, lastS] = [history.t_s[0], history.t_s.at(-1)];
     for (const chart of charts) {
-      chart.draw({ times: history.t_s, startS, endS: Math.max(lastS, startS + 60), lines: fleetLines(chart, history), events: [] });
+      const lines = fleetLines(chart, history);
+      chart.draw({ times: history.t_s, startS, endS: Math.max(lastS, startS + 60), lines, events: [], outages: fleetOutages(history) });
+      chart.reading.textContent = lines.some(({ values }) => values.some(Number.isFinite)) ? "" : (chart.look.ifEmpty ?? "no figures");
     }
     document.body.dataset.drawnAt = lastS;
   });

@@ -3,7 +3,6 @@
 const POLL_MS = 500;
 const ANSWER_MS = 8000;
 const PHASE_WORDS = { auditing: "auditing the run", finished: "finished", "cut short": "cut short", lost: "connection lost; retrying" };
-const runToken = () => new URLSearchParams(location.hash.slice(1)).get("token");
 const hasEnded = (phase) => phase === "finished" || phase === "cut short";
 
 function say(text) {
@@ -13,16 +12,16 @@ function say(text) {
 }
 
 function showLink(state, text, view) {
-  view?.showStale(state === "stale" || state === "lost");
+  view?.showStale(["stale", "lost", "cut short"].includes(state));
   Object.assign(byId("link"), { className: `pill ${state.replace(" ", "-")}`, textContent: text });
   const running = ["live", "stale"].includes(state);
-  byId("actions").disabled = !running || !runToken();
-  byId("no-token").hidden = !running || Boolean(runToken());
+  byId("actions").disabled = !running || !pageToken();
+  byId("no-token").hidden = !running || Boolean(pageToken());
 }
 
 async function press(view, button) {
   const request = { button: button.value, feeder: view.feeder, host: Number(byId("host").value) };
-  const headers = { Authorization: `Bearer ${runToken()}`, "Content-Type": "application/json" };
+  const headers = { Authorization: `Bearer ${pageToken()}`, "Content-Type": "application/json" };
   const answer = await ask("press", { method: "POST", headers, body: JSON.stringify(request) });
   say(answer?.message ?? "The run did not answer. The table of events shows whether it heard.");
 }

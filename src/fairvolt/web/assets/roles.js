@@ -32,6 +32,12 @@ const isDead = (frame, bus) => Boolean(frame?.closed) && Number.isNaN(frame.bus_
 const voltageInWords = (frame, bus) => (isDead(frame, bus) ? "dead" : `${fixed(frame.bus_v_pu[bus], 4)} pu`);
 const isDown = (frame, device) => !frame.running[device] && frame.enrolled[device] > 0;
 
+/** `limit` is the share of its rated power that an export limit leaves it. */
+function roleInWords(role, limit = 1) {
+  if (limit >= 1) return role.text;
+  return `An export limit holds it to at most ${percent(limit)} of its rated power. ${role === ROLES.IDLE ? "Its rule asks no more of it." : role.text}`;
+}
+
 function roleOf(world, frame, device) {
   if (frame.service[device] in OFF_GRID_SERVICE) return OFF_GRID_SERVICE[frame.service[device]];
   if (frame.standby[device] && !STOPPED_SERVICE.includes(frame.service[device])) return ROLES.STANDBY;

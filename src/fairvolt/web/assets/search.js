@@ -9,8 +9,8 @@ class Search {
     box.oninput = () => this.offer(box.value);
     box.onkeydown = (event) => {
       if (event.key === "Enter") byId("found").querySelector("button")?.click();
-      if (event.key === "Escape") this.offer("");
     };
+    closeWhenLeft(byId("found"), box);
   }
 
   /** Whole names first, then those that start with the text, then the rest. */

@@ -124,7 +124,8 @@ class RunView {
   /** Until the user chooses, the panels follow the feeder and the device furthest from 1.0 pu. */
   get shownFeeder() {
     if (this.feeder >= 0) return this.feeder;
-    const stress = this.frame.feeders.map(({ low, high }) => Math.max(1 - low, high - 1));
+    // A source's own bus is often the highest, but has nothing to show while it is in band.
+    const stress = this.frame.feeders.map(({ low, high, out, zones }) => (zones.size || out ? Math.max(1 - low, high - 1) : -Infinity));
     return stress.reduce((worst, value, feeder) => (value > stress[worst] ? feeder : worst), 0);
   }
 
