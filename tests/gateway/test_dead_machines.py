@@ -40,6 +40,7 @@ def test_a_machine_that_hangs_is_waited_for_in_one_round_and_one_that_refuses_is
 def test_a_schedule_is_followed_while_most_boxes_answer(opened, three_looks, monkeypatch, has_agents, is_mostly_heard):
     view = SimpleNamespace(
         held={},
+        signed=[],
         replies=[],
         clock_s=0,
         last_clock_s=0,

@@ -1,5 +1,6 @@
 """A control that has failed may land all the same. It must not undo a later one that is confirmed."""
 
+import itertools
 import math
 import threading
 import time
@@ -228,4 +229,55 @@ def test_a_master_that_repeats_itself_piles_up_no_more_pauses_than_one_latching_
     for _ in range(2 * MOST_RESUMED):
         name = set_points.pause(confirm_s, owner, Listing((*held.values(),), now_s, may_be_undone=may_be_undone))["id"]
         held[name] = Held(name, name, OrderKind.PAUSE, 0, False, now_s, math.inf, False, 0, False, "scada", "", now_s)
-    assert set_points.resume(owner, Listing((*held.values(),), now_s))["ends"] == [*held] and len(held) == pauses
+    assert len(held) == pauses
+    for _ in range(1 + (pauses > 1)):
+        ends = set_points.resume(owner, Listing((*held.values(),), now_s))["ends"]
+        held |= {name: held[name]._replace(is_ended=True) for name in ends}
+    assert all(each.is_ended for each in held.values())
+
+
+def later_each_time(monkeypatch):
+    seconds, listing_in = itertools.count(), desk._listing_in
+    monkeypatch.setattr(desk, "_listing_in", lambda *words: listing_in(*words).shifted(2 * next(seconds)))
+
+
+@pytest.mark.parametrize("lost_step", [1, 2])
+def test_a_full_pile_outlasts_a_latching_off_of_which_only_a_silent_box_has_a_step(street, lost_step, monkeypatch):
+    later_each_time(monkeypatch)
+    street.silent = {street.all[-1]}
+    for _ in range(MOST_RESUMED // 2):
+        assert street.control(PAUSE) == Outcome.ACKNOWLEDGED
+
+    def one_step(*words):
+        return {key: value for key, value in set_points.resume(*words).items() if key != desk.HAS_MORE}
+
+    for _ in range(lost_step - 1):
+        street.control(one_step)
+    street.lose_all_but_the_first_copy(one_step)
+    assert street.control(PAUSE) == Outcome.ACKNOWLEDGED and street.in_force()
+    assert street.control(set_points.resume) == Outcome.ACKNOWLEDGED and not street.in_force()
+
+
+def test_an_entry_box_on_an_empty_disk_leads_to_no_id_that_was_used(street, monkeypatch):
+    later_each_time(monkeypatch)
+    listing_in = desk._listing_in
+
+    def as_if_empty(*words):
+        return listing_in(*words)._replace(orders=(), may_be_undone=True)
+
+    for _ in range(2):
+        with monkeypatch.context() as empty:
+            empty.setattr(desk, "_listing_in", as_if_empty)
+            assert street.control(PAUSE) == Outcome.ACKNOWLEDGED
+        assert street.control(set_points.resume) == Outcome.ACKNOWLEDGED
+
+
+@pytest.mark.parametrize("has_its_own_too", [False, True])
+def test_a_latching_off_fails_while_a_pause_of_an_earlier_gateway_under_another_key_stands(street, has_its_own_too):
+    key, name = personal_key(street.folder.path, "earlier"), "scada-0000000a"
+    assert street.do("pause", "--zone", ZONE, "--id", name, "--key", str(key)) == 0
+    assert not has_its_own_too or street.control(PAUSE) == Outcome.ACKNOWLEDGED
+    assert street.control(set_points.resume) == Outcome.REFUSED
+    assert name in street.desk.troubles[ZONE] and [each.name for each in street.in_force()] == [name]
+    assert street.do("resume", name, "--zone", ZONE) == 0
+    assert street.control(set_points.resume) == Outcome.ACKNOWLEDGED

@@ -29,6 +29,7 @@ _SUBTOTAL_BYTES = 46
 # A round takes up to five short packets' air for each box, up to as many as can disturb one place.
 _PACKETS_BETWEEN_ROUNDS, _MOST_RIVALS = 120, 200
 _LEAST_GAP_S, _STALE_AFTER_GAPS = 2.0, 3
+_OVERDUE_HOPS = 10  # after twice the time that the last round's answers took
 _DISK_RECALL_S = 600.0
 _ROUNDS_OF_LATE_ANSWERS = 5  # a far box's answer may come when later rounds have ended
 _RATES = {"out_of_band_seconds_total": "out_of_band", "airtime_seconds_total": "airtime"}
@@ -39,6 +40,7 @@ class _Round(NamedTuple):
     ended_s: float
     subtotals: dict[int, Subtotal]  # by zone
     key: bytes = b""  # private, with which a reader checks the boxes' vouchers
+    took_s: float = 0.0  # until its last answer
 
 
 def _boxes_in(haul: Haul) -> int:
@@ -101,7 +103,8 @@ class MeshSummary(Collector):
             is_current = self._read_s - latest.ended_s < self._gap_s and not self._asking
             if self._is_stale:
                 return {"status": "heard", "zones": [], "is_current": False}
-            timing = {"age_s": self._read_s - latest.began_s, "is_current": is_current}
+            timing: Json = {"age_s": self._read_s - latest.began_s, "is_current": is_current}
+            timing["overdue"] = self._overdue_zones()
             timing["late_s"] = max(self._news_s + self._quiet_s - self._read_s, 0)  # for which answers may still come
             return {"status": "heard", "zones": zones, "key": latest.key.hex(), **timing}
 
@@ -124,6 +127,14 @@ class MeshSummary(Collector):
         for name, meaning in OF_ZONES.items():
             if values := {zone: own[name] for zone, own in zones.items() if name in own}:
                 yield labelled(f"zone_{name}", meaning, "zone", values)
+
+    def _overdue_zones(self) -> list[str]:
+        """A round waits long for silent boxes. Meanwhile their last figures must not pass for current ones."""
+        due_s = self._asked_s + 2 * self._latest.took_s + _OVERDUE_HOPS * self._relay.pace.hop_s
+        if not self._asking or self._read_s <= due_s:
+            return []
+        heard = {box for each in (self._relay.collected(self._asking) or Haul()).subtotals for box in each.boxes}
+        return [self._name(zone) for zone, last in self._latest.subtotals.items() if not last.boxes <= heard]
 
     @property
     def _is_stale(self) -> bool:
@@ -154,7 +165,8 @@ class MeshSummary(Collector):
             self._totals[zone].update({total: figures_in(subtotal)[rate] * passed_s for total, rate in _RATES.items()})
         if self._asking:
             self._ended.append(self._asking)
-        self._asking, self._latest = None, _Round(self._asked_s, now_s, subtotals, self._key)
+        self._asking = None
+        self._latest = _Round(self._asked_s, now_s, subtotals, self._key, self._news_s - self._asked_s)
 
     def _name(self, zone: int) -> str:
         return self._settings.zones[zone] if 0 <= zone < len(self._settings.zones) else str(zone)

@@ -9,6 +9,7 @@ from enum import StrEnum
 from functools import partial
 from pathlib import Path
 
+from fairvolt.control.orders.order import order_in
 from fairvolt.errors import InputError
 from fairvolt.gateway.listing import Listing, listing_of
 from fairvolt.gateway.ownership import Owner, Source
@@ -41,6 +42,12 @@ class Outcome(StrEnum):
     REFUSED = "refused"
     FORBIDDEN = "forbidden"  # to this key
 
+
+class Blocked(Exception):
+    """A plan cannot reach what was asked for."""
+
+
+HAS_MORE = "has_more"  # among a plan's fields: once that order is acknowledged, it is to be asked again
 
 Plan = Callable[[Owner, Listing], Json | None]
 """From the orders that a zone holds to the fields of the one to give, or None if there is nothing to do."""
@@ -156,14 +163,20 @@ class Desk:
         while any(self._is_unsettled(source, name) for name in plans) and time.monotonic() < deadline_s:
             time.sleep(_LOOK_S)
         outrun = set[str]()  # by a later limit, which is no failure if another gateway has had the same control
+        stepped = set[str]()  # their first ends are acknowledged, whichever machine still lacks them
+
+        def listed(is_urgent: bool) -> dict[str, Listing]:
+            found = self._listed(plans, is_urgent)
+            return found | {name: found[name]._replace(unended=frozenset()) for name in stepped & found.keys()}
+
         while plans:
-            listings = self._listed(plans, is_urgent=True)
-            planned = {name: plan(self.owner(source), listings[name]) for name, plan in plans.items()}
+            listings = listed(is_urgent=True)
+            planned, blocked = _planned(self.owner(source), plans, listings)
             # A new order shows in its own answer whether it holds. That all have ended takes the whole zone's word.
             is_ending = {name: not fields or "ends" in fields for name, fields in planned.items()}
             if self.is_through_a_box and any(is_ending[name] or listings[name].is_blind for name in plans):
-                listings = self._listed(plans)
-                planned = {name: plan(self.owner(source), listings[name]) for name, plan in plans.items()}
+                listings = listed(is_urgent=False)
+                planned, blocked = _planned(self.owner(source), plans, listings)
             ready, waiting = dict[str, Json](), dict[str, Plan]()
             for name, fields in planned.items():
                 listing = listings[name]
@@ -171,10 +184,12 @@ class Desk:
                     yield name, Outcome.REFUSED, {"problem": listing.refusal}
                 elif listing.is_blind or (listing.why_partial and not fields):
                     waiting[name] = plans[name]  # with no machine's word, a plan would come to an id that was used
+                elif name in blocked:
+                    yield name, Outcome.REFUSED, {"problem": blocked[name]}
                 elif fields and name in outrun and all(fields["id"] != each.name for each in listing.orders):
                     yield name, Outcome.REFUSED, fields | {"problem": SUPERSEDED}
                 elif fields:
-                    ready[name] = fields
+                    ready[name] = {key: value for key, value in fields.items() if key != HAS_MORE}
                 else:
                     yield name, Outcome.ACKNOWLEDGED, {}
             for name, outcome, detail in self._give(source, ready, deadline_s):
@@ -183,13 +198,17 @@ class Desk:
                 if detail.get("problem") == SUPERSEDED:
                     outrun.add(name)
                     waiting[name] = plans[name]
+                elif outcome == Outcome.ACKNOWLEDGED and HAS_MORE in (planned[name] or ()):
+                    stepped.add(name)
+                    waiting[name] = plans[name]
                 elif listings[name].why_partial and (is_outdated or may_have_more):
                     waiting[name] = plans[name]
                 else:
                     yield name, outcome, detail
             if time.monotonic() + PAUSE_S >= deadline_s:
                 for name in waiting:
-                    yield name, Outcome.UNCONFIRMED, {"problem": listings[name].why_partial or SUPERSEDED}
+                    why = SUPERSEDED if name in outrun else "there was no time to end all of its pauses"
+                    yield name, Outcome.UNCONFIRMED, {"problem": listings[name].why_partial or why}
                 return
             if plans := waiting:
                 time.sleep(PAUSE_S)
@@ -288,6 +307,19 @@ class Desk:
         return {name: zones[name] for name in names}
 
 
+def _planned(
+    owner: Owner, plans: Mapping[str, Plan], listings: Mapping[str, Listing]
+) -> tuple[dict[str, Json | None], dict[str, str]]:
+    """Each zone's fields, and why any is blocked."""
+    planned, blocked = dict[str, Json | None].fromkeys(plans), {}
+    for name, plan in plans.items():
+        try:
+            planned[name] = plan(owner, listings[name])
+        except Blocked as why:
+            blocked[name] = str(why)
+    return planned, blocked
+
+
 def _listing_in(view: ZoneView, has_agents: bool, began_s: float) -> Listing:
     """A large zone always has dead boxes, so it is sure enough of what most of them hold."""
     error_s = 0 if has_agents else (time.time() - began_s) / 2
@@ -299,6 +331,7 @@ def _listing_in(view: ZoneView, has_agents: bool, began_s: float) -> Listing:
         is_blind=not view.heard_share,
         refusal=view.refusal,
         may_be_undone=view.heard_share < 1,
+        unended=frozenset(f"{order.id:08x}" for order in map(order_in, view.signed) if order and not order.ended),
     )
 
 

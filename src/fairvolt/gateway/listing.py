@@ -43,6 +43,7 @@ class Listing(NamedTuple):
     is_blind: bool = False  # no machine has told its orders and its time
     refusal: str = ""  # of any machine
     may_be_undone: bool = False  # by an end or a later limit that only a silent machine has
+    unended: frozenset[str] = frozenset()  # the ids of orders whose end some machine that has answered lacks
 
     def of_kind(self, kind: OrderKind) -> list[Held]:
         return [order for order in self.orders if order.kind == kind]

@@ -32,14 +32,21 @@ class Owner(NamedTuple):
         return fields if "ends" in fields else fields | {"reason": self._seal(self.signer, fields["id"])}
 
     def owns(self, order: Held) -> bool:
-        prefixes = "|".join(map(re.escape, (self.source.prefix, self.source.former_prefix)))
-        if not re.fullmatch(f"({prefixes})(-[0-9a-f]{{8}})+", order.name):
+        if not _is_named_for(order, self.source.prefix, self.source.former_prefix):
             return False
         return order.author == self.signer or order.reason == self._seal(order.author, order.name)
+
+    def cannot_place(self, order: Held) -> bool:
+        """A gateway of 0.4.0 sealed nothing, so under another key its orders look just like a person's."""
+        return _is_named_for(order, self.source.former_prefix) and not order.reason and not self.owns(order)
 
     def _seal(self, signer: str, name: str) -> str:
         """It covers the signer, so it is void on a person's copy of an order."""
         return f"seal {_digest(self.source.identity, signer, name)}"
+
+
+def _is_named_for(order: Held, *prefixes: str) -> bool:
+    return bool(re.fullmatch(f"({'|'.join(map(re.escape, prefixes))})(-[0-9a-f]{{8}})+", order.name))
 
 
 def _digest(*grounds: Any) -> str:

@@ -22,6 +22,7 @@ class MeshFigures(NamedTuple):
     boxes: set[int]  # that those are of
     age_s: float  # of the oldest
     problems: list[str]
+    overdue: set[str]  # zones, some of whose boxes should have given new figures by now
 
 
 def mesh_figures(access: MeshAccess, may_wait: bool, expected: Collection[int] = ()) -> MeshFigures:
@@ -39,7 +40,7 @@ def mesh_figures(access: MeshAccess, may_wait: bool, expected: Collection[int] =
 
 def _read(access: MeshAccess, may_wait: bool) -> tuple[MeshFigures, float]:
     """With the time for which more answers may come."""
-    found, late_s = MeshFigures([], set(), 0.0, []), 0.0
+    found, late_s = MeshFigures([], set(), 0.0, [], set()), 0.0
     for entry_box in (each for each in access.entry_boxes if each.number not in found.boxes):
         until_s = time.monotonic() + _LONGEST_ROUND_S
         while "zones" in (reply := call(entry_box.address, access.direct, FIGURES_PATH, None, _ENTRY_BOX_S)[1]):
@@ -54,6 +55,7 @@ def _read(access: MeshAccess, may_wait: bool) -> tuple[MeshFigures, float]:
             if is_well(figures) and not _is_vouched_for(access, bytes.fromhex(reply.get("key", "")), zone, may_wait):
                 found.problems.append(f"{zone['zone']}: {_UNVOUCHED}")
                 figures = {"devices": len(zone["boxes"])}
+            found.overdue.update({zone["zone"]}.intersection(reply.get("overdue", ())))
             found.parts.append((zone["zone"], figures))
             found.boxes.update(zone["boxes"])
             found = found._replace(age_s=max(found.age_s, reply["age_s"]))

@@ -48,10 +48,10 @@ def fleet_standing(
     serving = {at: address for at, address in addresses.serving.items() if at not in absent}
     parts, silent, age_s = defaultdict[str, list[Figures]](list), list[str](), 0.0
     answers: list[dict[str, Figures] | str]
-    heard = set[int]()
+    heard, overdue = set[int](), set[str]()
     if isinstance(access, MeshAccess):
         listed = [box.number for at, box in enumerate(folder.machines()) if at in serving]
-        added_up, heard, age_s, silent = mesh_figures(access, may_wait, listed)
+        added_up, heard, age_s, silent, overdue = mesh_figures(access, may_wait, listed)
         answers = [{} if box in heard else SILENT for box in listed]
         for zone, figures in added_up:
             parts[zone].append(figures)
@@ -73,7 +73,9 @@ def fleet_standing(
     if outdated := why_outdated(plan, access.runs_on) or why_list_is_outdated(folder, access, heard):
         silent.append(outdated)
     knows_all = is_placed and not outdated  # or else any zone may have devices that nobody has counted
-    zones = [row for zone in sorted(parts) if (row := _row(zone, parts[zone], knows_all))["devices"]]
+    silent += [f"{zone}: new figures are overdue from some of its boxes" for zone in sorted(overdue)]
+    rows = (_row(zone, parts[zone], knows_all and zone not in overdue) for zone in sorted(parts))
+    zones = [row for row in rows if row["devices"]]
     return Standing(zones, _row("", [figures for own in parts.values() for figures in own], not silent), silent, age_s)
 
 
