@@ -7,6 +7,7 @@ import pytest
 from rigs.grids.tiny_grids import Driver, event, fitted, standby_curve, tiny
 
 from fairvolt.grid.lasting import recall, remembered
+from fairvolt.grid.nameplates import SHOWN
 from fairvolt.signals import ON_STANDBY, TAKES_NO_CURVE, Action, carried_curves
 
 FULL_KVAR = 4.4
@@ -68,6 +69,19 @@ def test_a_fenced_stale_or_outdated_controller_sets_no_curve(fields):
 def test_an_inverter_that_takes_no_curve_says_so_and_goes_neutral(world):
     measured = write(Driver(world)).step(60)
     assert measured["q_kvar"] == 0 and measured["still_ticks"] == TAKES_NO_CURVE
+
+
+@pytest.mark.parametrize("lapsed_ticks", [25, 300])
+def test_a_retirement_that_a_host_shows_leaves_no_set_point_behind(lapsed_ticks):
+    driver = write(Driver(at(1.05, ramp_kw_s=0.1)))
+    driver.hold(30, kw=4, kvar=-1)
+    driver.step(lapsed_ticks)
+    shown = np.zeros(1, SHOWN)
+    shown["device"], shown["version"], shown["scale"] = driver.measured["device"], 9, 1
+    driver.grid.catch_up(shown)
+    driver.step(3)
+    for name in ("enrolled", "cmd_kw", "cmd_kvar"):
+        assert driver.column(name)[-4, 0] and not driver.column(name)[-3:].any()
 
 
 def test_a_curve_prolongs_no_command():
