@@ -13,6 +13,10 @@ A host sees ticks advance by more than its own clock does. It files the leap in 
 
 **A trap.** A host that was frozen reads an old tick, and then the present one. That looks like a leap, and would have prolonged a whole cell's orders. So a leap counts only beyond the earliest that any tick has ever come.
 
-**Left open.** An order that was given before the site went down is prolonged too, as under a single grid process, whose time stands still. An export limit that was given by hand is not given again in the record.
+**A leap that nobody saw.** With the cell's hosts down as the link healed, a pause of 120 s lost 43 s on real processes. A grid process now keeps its own beat until most of its hosts have answered for 3 s, and have answered the last tick.
+The first version counted answers by the second. Hosts that died within that second still passed for witnesses, and the pause lost as much.
+A host could also compare ticks with its wall clock across a restart. That was not built: one host that boots with a wrong clock would prolong a whole cell's orders by its time down.
+
+**Left open.** A grid process that restarts together with all of its hosts takes the others' beat at once, and cannot tell a leap from its time down. An order that was given before the site went down is prolonged too, as under a single grid process, whose time stands still. An export limit that was given by hand is not given again in the record.
 
 **Tests.** `tests/orders/test_skipped_time.py`.

@@ -6,16 +6,19 @@ from functools import partial
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
+import numpy as np
 import pytest
 from orders.test_new_tables import HOST_OF_3, TABLES, Running
 from rigs.runs.ordered_zones import crash, order
 
+from fairvolt.cluster.grid_process.leap_guard import LeapGuard
 from fairvolt.cluster.grid_process.main import GridProcess
-from fairvolt.cluster.grid_process.pace import Pace
+from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.undone_orders import note_leap
 from fairvolt.control.orders.leaps import Leap, LeapWatch
 from fairvolt.record import layout
 from fairvolt.scenario.events import with_events
+from fairvolt.wire.datagram import Kind
 
 LENGTHS = {"endless": {}, "over": {"for_s": 3}, "cut short": {"for_s": 30}}
 
@@ -41,6 +44,29 @@ def test_no_host_is_shown_a_tick_that_is_about_to_be_left_behind(others, away_s,
     process._state.step = measure
     GridProcess._step(process)
     assert [call.args[0] for call in process._endpoint.send.call_args_list] == shown
+
+
+@pytest.mark.parametrize(
+    ("answering", "ahead_s", "shares_hosts", "follows"),
+    [
+        ([3] * 30, 40, False, True),
+        ([3, 0, 0] * 10 + [3], 40, False, True),
+        ([5] * 50 + [2], 40, False, False),
+        ([5] * 50 + [0] * 10 + [5] * 20, 40, False, False),
+        ([0] * 50, 2, False, True),
+        ([0] * 50, 40, True, True),
+    ],
+    ids=["watched", "late hosts", "just died", "just back", "no leap", "shared hosts"],
+)
+def test_a_grid_process_leaps_only_while_most_of_its_hosts_see_that(answering, ahead_s, shares_hosts, follows):
+    process = MagicMock(_pace=Pace([1]), _leap_guard=LeapGuard(shares_hosts))
+    process._pace.begin(0, time.monotonic())
+    for hosts in answering:
+        process._leap_guard.note_tick(hosts, 5)
+    word = np.array([process._pace.word(time.monotonic())[0] + ahead_s], PACE)
+    process._endpoint.receive.return_value = [SimpleNamespace(kind=Kind.PACE, sender=1, rows=word.tobytes())]
+    GridProcess._receive(process, 0)
+    assert (process._pace.take_gain_s() > 0) == follows and process._pace.others_ready
 
 
 def after_a_skip(*events, lost_s=0.0, kind="pause", **terms):

@@ -23,6 +23,7 @@ from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.last_save import note_path
+from fairvolt.cluster.grid_process.leap_guard import LeapGuard
 from fairvolt.cluster.grid_process.names import NAME, OtherCells
 from fairvolt.cluster.grid_process.order_notes import answer_about_orders
 from fairvolt.cluster.grid_process.pace import PACE, Pace, turn_s
@@ -130,6 +131,7 @@ class GridProcess:
         others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
         self._others = list(others)
         self._pace, self._timing = Pace(self._others, turn_s(folder.cells(), index) * ("launched" in plan)), Timing()
+        self._leap_guard = LeapGuard(shares_hosts=len(folder.cells().of_grid(index).grids) > 1)
         self._round_ticks, self._awaited = 0, set[int]()  # the hosts that answered the last tick, but not this one yet
         self._arriving: list[Join] = []
         self._blocks: list[tuple] = []  # each with its region's number
@@ -431,7 +433,8 @@ class GridProcess:
         now_s, most = time.monotonic(), _MOST_ANSWERS_PER_DEVICE * len(self._part)
         for datagram in arrived:
             if datagram.kind == Kind.PACE:
-                self._pace.hear(datagram.sender, elapsed_s := float(rows_of([datagram], PACE)[0]), now_s)
+                elapsed_s, own_s = float(rows_of([datagram], PACE)[0]), self._pace.word(now_s).item()
+                self._pace.hear(datagram.sender, self._leap_guard.allowed(elapsed_s, own_s), now_s)
                 if math.isnan(elapsed_s) and self._pace.origin_s is not None:  # it waits for the beat
                     self._endpoint.send(datagram.sender, Kind.PACE, 0, self._pace.word(now_s))
             elif datagram.kind == Kind.NAME:
@@ -458,6 +461,7 @@ class GridProcess:
         part, tick = self._part, self._tick
         self._is_idle.clear()
         self._awaited = {datagram.sender for datagram in self._answers}
+        self._leap_guard.note_tick(len(self._awaited), len(part.host_rows))
         for line in self._live_events.lines():
             self._add_event(line)
         arrived = sorted(self._answers, key=attrgetter("sender"))

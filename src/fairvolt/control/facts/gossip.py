@@ -173,12 +173,12 @@ class Facts:
     def is_saved(self, device: int, fact: Fact) -> bool:
         return device in self._holders and self._holders[device].has_saved(fact)
 
-    def give(self, devices: Sequence[int], fact: Fact) -> None:
+    def give(self, devices: Sequence[int], fact: Fact, teller: int | None = None) -> None:
         """From outside the mesh. A device ignores one that is outranked, or concerns none of its zones."""
         if len(fact.encode()) > FACT_LIMIT_BYTES:
             raise ValueError(f"a fact has at most {FACT_LIMIT_BYTES} bytes")
         for device in devices:
-            self._learn(self._row(device), fact, is_first=device == devices[0])
+            self._learn(self._row(device), fact, is_first=device == devices[0], teller=teller)
 
     def conclude(self, device: int, fact: Fact) -> None:
         """One that many may find at once, so it is told as if it had been heard."""

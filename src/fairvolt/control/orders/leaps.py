@@ -8,15 +8,17 @@ import math
 import struct
 from collections.abc import Iterable
 from functools import lru_cache
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from fairvolt.control.facts.fact import FactKind
-from fairvolt.control.facts.keeping import HostStore
 from fairvolt.control.facts.statements import Statement
 from fairvolt.control.orders.order import Order
 from fairvolt.units import TICK_S, TICKS_PER_S
 
-_LEAST_LEAP_S = 3.0  # a grid process makes good a smaller lag tick by tick
+if TYPE_CHECKING:  # it would load Numba into every operator's command
+    from fairvolt.control.facts.keeping import HostStore
+
+LEAST_LEAP_S = 3.0  # a grid process makes good a smaller lag tick by tick
 _DRIFT = 0.001  # between two machines' clocks, at most
 _SETTLING_STEPS = 10  # the first ticks that a host reads may have waited for it
 _MOST_LEAPS = 16  # of a zone, by one host
@@ -37,7 +39,7 @@ class LeapWatch:
     def leap_at(self, tick: int, clock_s: float) -> Leap | None:
         lead_s, usual_s = tick * TICK_S - clock_s, self._lead_s - _DRIFT * abs(clock_s - self._clock_s)
         has_leapt = (
-            self._steps >= _SETTLING_STEPS and min(lead_s - usual_s, (tick - self._tick) * TICK_S) > _LEAST_LEAP_S
+            self._steps >= _SETTLING_STEPS and min(lead_s - usual_s, (tick - self._tick) * TICK_S) > LEAST_LEAP_S
         )
         leap = Leap(self._tick, min(round((lead_s - usual_s) * TICKS_PER_S), tick - self._tick)) if has_leapt else None
         self._lead_s, self._clock_s, self._tick, self._steps = max(lead_s, usual_s), clock_s, tick, self._steps + 1
@@ -73,7 +75,7 @@ def ticks_since(order: Order, leaps: frozenset[Leap]) -> int:
     return _leapt_ticks(leaps, given_s * TICKS_PER_S) if leaps else 0
 
 
-def state_leap(store: HostStore, zone: int, leap: Leap) -> None:
+def state_leap(store: "HostStore", zone: int, leap: Leap) -> None:
     earlier = _leaps_in(stated.content) if (stated := store.stated(FactKind.LEAPS, zone)) else []
     content = b"".join(_LEAP.pack(*each) for each in [*earlier, leap][-_MOST_LEAPS:])
     store.state(FactKind.LEAPS.value, zone, sum(leap), content)
