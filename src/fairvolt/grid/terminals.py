@@ -276,7 +276,8 @@ def _expire(
         if age_ticks[row] <= COMMAND_LIFE_TICKS or held.on_own_settings[row]:
             continue
         kw, kvar, step = held.set_point[0, row], held.set_point[1, row], held.ramp_step[row]
-        step = step if enrolled[row] else np.float32(np.inf)  # it is off the grid, so nothing is left to ramp
+        if not enrolled[row]:  # it is off the grid, so nothing is left to ramp
+            step = max(abs(kw), abs(kvar))
         if kw != 0 or (kvar != 0 and not held.on_standby[row]):
             held.set_point[0, row] = _toward_neutral(kw, step)
             held.set_point[1, row] = _toward_neutral(kvar, 0.0 if held.on_standby[row] else step)
