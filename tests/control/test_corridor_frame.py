@@ -21,7 +21,7 @@ def heard(marks=NEVER, caps=NEVER, **changes):
     for name, value in (PLAIN | changes).items():
         setattr(speech, name, value)
     speech.encode(frames)
-    return Decoder(1).decode(Heard(np.array([0]), frames)).said
+    return Decoder().decode(Heard(np.array([0]), frames), 1).said
 
 
 def test_a_plain_frame():
@@ -59,6 +59,6 @@ def test_neither_a_name_nor_a_retirement_is_a_voltage():
 
 def test_deliveries_are_sorted_by_lane_and_otherwise_keep_their_order():
     frames = np.zeros(3, RULE.frame_type())
-    news = Decoder(4).decode(Heard(np.array([3, 1, 3, 1]), frames, np.array([2, 1, 0, 2])))
+    news = Decoder().decode(Heard(np.array([3, 1, 3, 1]), frames, np.array([2, 1, 0, 2])), 4)
     assert (news.lane.tolist(), news.frame.tolist()) == ([1, 1, 3, 3], [1, 2, 2, 0])
     assert [list(news.of(lane)) for lane in range(4)] == [[], [0, 1], [], [2, 3]]

@@ -15,6 +15,8 @@ from fairvolt.control.rules import DEFAULT_RULE, find_rule
 from fairvolt.control.settings import LIMITS, NOBODY
 from fairvolt.launch.campaign.draw import draw_case
 
+TEN = np.arange(10)
+
 
 def play_with_change(world, seconds, at_s, new_fleet, **options):
     step = Node.step
@@ -89,7 +91,7 @@ def test_a_band_and_a_reserve_are_taken_in_place_as_a_new_batch_would_have_them(
     for name, value in zip(LIMITS, [(0.97, 1.03), 0.6, 0.7], strict=True):
         after.settings[name][rows] = value
     in_place, anew = Controllers(before, rule), Controllers(after, rule)
-    assert in_place.with_limits(after, rows) is in_place
+    assert in_place.with_limits(rows, after.take(rows)) is in_place
     for part in ("_rule", "_memory", "_devices"):
         ours, theirs = (dict(cells_of(getattr(each, part))) for each in (in_place, anew))
         assert [name for name in theirs if ours[name] != theirs[name]] == []
@@ -103,15 +105,16 @@ def test_a_users_kind_of_corridor_may_read_its_band_as_it_is_built():
             self.low_pu = lanes.settings["band_pu"][:, 0].copy()
 
     world = zone(10)
-    controllers = Controllers(commission(world), Own).with_limits(told(world, band_pu=(0.97, 1.03)), np.arange(10))
+    controllers = Controllers(commission(world), Own).with_limits(TEN, told(world, band_pu=(0.97, 1.03)))
     assert controllers._rule.low_pu == pytest.approx(0.97)
 
 
 def test_a_batch_is_built_anew_only_for_what_concerns_all_its_rows():
     world = zone(10)
     controllers = Controllers(commission(world), find_rule(DEFAULT_RULE))
-    assert controllers.with_settings(told(world, slice(4), zone=1)) is controllers
-    assert controllers.with_settings(told(world, slice(4), regulated=True)) is not controllers
+    assert controllers.with_settings(TEN, told(world, slice(4), zone=1)) is controllers
+    assert controllers.with_settings(TEN, told(world, slice(4), regulated=True)) is controllers
+    assert controllers.with_settings(TEN, told(world, slice(4), poll_s=2)) is not controllers  # a wider table
 
 
 def test_a_narrower_band_is_held_from_then_on():
@@ -150,7 +153,7 @@ def test_a_lane_that_leaves_its_regulator_forgets_that_its_zone_gave_up():
     world = zone(10)
     controllers = Controllers(told(world, regulated=True, behind_regulator=True), find_rule(DEFAULT_RULE))
     controllers._rule._regulators._own_taps.given_up[:] = True
-    moved = controllers.with_settings(told(world, slice(4), regulated=True, behind_regulator=True))
+    moved = controllers.with_settings(TEN, told(world, slice(4), regulated=True, behind_regulator=True))
     assert moved._rule._regulators._own_taps.given_up[:].tolist() == [True] * 4 + [False] * 6
 
 
@@ -158,6 +161,6 @@ def test_ratings_and_links_do_not_change_this_way():
     world = zone(10)
     controllers = Controllers(fleet := commission(world), find_rule(DEFAULT_RULE))
     with pytest.raises(ValueError, match="kva"):
-        controllers.with_settings(told(world, kva=99))
+        controllers.with_settings(TEN, told(world, kva=99))
     with pytest.raises(ValueError, match="same devices"):
-        controllers.with_settings(fleet.take(np.arange(9)))
+        controllers.with_settings(TEN, fleet.take(np.arange(9)))

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.compiled import Column
+from fairvolt.compiled import TILE, Column
 from fairvolt.control.batch.rows import RowState, Saved
 from fairvolt.units import Array
 
@@ -35,7 +35,7 @@ def _copy(old: RowState, new: RowState) -> None:
         if isinstance(value, RowState):
             _copy(value, getattr(new, name))
         elif isinstance(value, Column):
-            tiles = value._tiled()
+            tiles = value._tiled()[: -(-len(value) // TILE)]  # it may have more to spare
             getattr(new, name)._tiled()[: len(tiles)] = tiles
         elif isinstance(value, np.ndarray):
             getattr(new, name)[tuple(map(slice, value.shape))] = value

@@ -1,26 +1,29 @@
 """How a running controller takes new settings, without any part of it having code for that.
 
-Its lanes are built afresh twice, from the old settings and from the new. Where the two differ, a value follows from the
+Its lanes are built afresh, from the old settings and from the new. Where the two differ, a value follows from the
 settings, and the new one is taken. Every other value goes on as it is, unless its part is `voided_by` what has changed.
 """
 
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from fairvolt.compiled import Column, Lane
-from fairvolt.control.batch.rows import RowState, differing, is_field, taken
-from fairvolt.control.batch.whole_lanes import cell_groups, copy_lanes, gathered, replace_lanes, scatter
+from fairvolt.control.batch.rows import RowState, copied, differing, is_field, taken, whole
+from fairvolt.control.batch.whole_lanes import cell_groups, copy_lanes, gathered, replace_lanes, scatter, set_length
 from fairvolt.control.rule import Lanes
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
 
 _RECORDED = ("id", "kind", "kva", "kw", "kwh", "soc")  # durable records count from these
+_ANY = "_any_"  # begins the name of a flag that says whether any lane of a batch needs some step
 
 
 class Built(NamedTuple):
     state: RowState
-    lanes: Lanes  # for which it was
+    lanes: Lanes  # some of those for which it was
+    places: Array  # where it has them
 
 
 class _Match(NamedTuple):
@@ -44,10 +47,31 @@ def changed_rows(old: Fleet, new: Fleet) -> Array:
     return changed
 
 
-def changed_roles(old: Fleet, new: Fleet) -> Array | bool:
+def changed_relays(old: Fleet, new: Fleet) -> Array:
+    width = max(old.relays.shape[1], new.relays.shape[1])
+    return np.asarray((_widened(old.relays, width) != _widened(new.relays, width)).any(axis=1))
+
+
+def with_rows(fleet: Fleet, rows: Array, part: Fleet, overwrites: bool = False) -> Fleet:
+    """With `part` at those rows. If it `overwrites` the fleet's settings, it need not copy all the others."""
+    settings, regulating = fleet.settings if overwrites else copied(fleet.settings), fleet.regulating
+    relays = _widened(fleet.relays, width := max(fleet.relays.shape[1], part.relays.shape[1]))
+    whole(settings)[rows], relays[rows] = whole(part.settings), _widened(part.relays, width)
+    if regulating is not None:
+        (regulating := copied(regulating))[rows] = part.regulating
+    return replace(fleet, settings=settings, relays=relays, regulating=regulating)
+
+
+def _widened(relays: Array, width: int) -> Array:
+    wider = np.full((len(relays), width), NOBODY)
+    wider[:, : relays.shape[1]] = relays
+    return wider
+
+
+def changed_roles(old: Fleet, new: Fleet) -> Array:
     """The same for their parts in the members' layer."""
     assert old.regulating is not None and new.regulating is not None
-    return old.regulating.dtype != new.regulating.dtype or _rows_differ(old.regulating, new.regulating)
+    return _rows_differ(old.regulating, new.regulating)
 
 
 def carry(running: Built, first: Built, new: Built) -> None:
@@ -58,7 +82,8 @@ def carry(running: Built, first: Built, new: Built) -> None:
     names, running_rows, rows = np.intersect1d(_names(running.lanes), _names(new.lanes), True, True)
     _, at, first_rows = np.intersect1d(names, _names(first.lanes), True, True)
     settings = taken(first.lanes.settings, first_rows), taken(new.lanes.settings, rows[at])
-    match = _Match(running_rows[at], first_rows, rows[at], *settings)
+    running_rows, rows = running.places[running_rows], new.places[rows]
+    match = _Match(running_rows[at], first.places[first_rows], rows[at], *settings)
     _carry_parts(running.state, first.state, new.state, match, (np.delete(running_rows, at), np.delete(rows, at)))
 
 
@@ -70,35 +95,66 @@ def hand_limits(state: RowState, lanes: Array, settings: Array) -> None:
             hand_limits(part, lanes, settings)
 
 
-def are_alike(first: RowState, new: RowState) -> bool:
-    """In what holds for a whole batch, such as the width of a table or whether any lane needs some step."""
+def can_take(running: RowState, new: RowState) -> bool:
+    """Whether what holds for its whole batch, such as the width of a table, also suits the lanes of `new`."""
     return all(
-        are_alike(getattr(first, name), part)
-        if isinstance(part, RowState)
-        else _trait(getattr(first, name)) == _trait(part)
+        _suits(getattr(running, name), part)
         for name, part in vars(new).items()
-        if type(part) is not Column
+        if type(part) is not Column and not name.startswith(_ANY)
     )
 
 
-def _trait(part: Any) -> Any:
-    return part.shape if isinstance(part, np.ndarray) else part if np.isscalar(part) else None
+def _suits(running: Any, new: Any) -> bool:
+    if isinstance(new, RowState):
+        return can_take(running, new)
+    if isinstance(new, np.ndarray):
+        return all(ours >= theirs for ours, theirs in zip(running.shape[1:], new.shape[1:], strict=True))
+    return not np.isscalar(new) or bool(running == new)
 
 
-def implant(running: Any, count: int, rows: Array, new: Any) -> None:
-    """All lanes of `new` take the place of those `rows`, of `count`."""
-    if isinstance(new, Lane) and (len(running), len(new)) == (count, len(rows)):
-        replace_lanes(running, rows, new)
-    _implant_others(running, count, rows, new)
+class Shift(NamedTuple):
+    """A batch gets another number of lanes, and some of those that stay get other places."""
+
+    count: int
+    sources: Array
+    places: Array
 
 
-def _implant_others(running: Any, count: int, rows: Array, new: Any) -> None:
-    """All but the cells in its tiles."""
+class Implant(NamedTuple):
+    count: int  # of the running batch's lanes
+    places: Array  # that get new ones, after any shift
+    new_count: int  # of the batch that has those
+    sources: Array
+    shift: Shift | None = None
+
+
+def implant(running: Any, new: Any, how: Implant, is_tiled: bool = False) -> None:
+    """Lanes of `new` take places in `running`. A part that `is_tiled` has had its cells moved with the whole."""
+    shift = how.shift
+    if isinstance(new, Lane) and not is_tiled and (len(running), len(new)) == (how.count, how.new_count):
+        if shift:
+            set_length(running, max(how.count, shift.count))
+            replace_lanes(running, shift.places, running, shift.sources)
+            set_length(running, shift.count)
+        replace_lanes(running, how.places, new, how.sources)
     for name, part in vars(new).items():
+        if type(part) is Column:
+            continue
         if isinstance(part, RowState | Lane):
-            (_implant_others if is_field(new, name) else implant)(getattr(running, name), count, rows, part)
+            implant(getattr(running, name), part, how, is_field(new, name))
         elif isinstance(part, np.ndarray):
-            getattr(running, name)[rows, *map(slice, part.shape[1:])] = part
+            if shift:
+                setattr(running, name, _shifted(getattr(running, name), shift))
+            getattr(running, name)[how.places, *map(slice, part.shape[1:])] = part[how.sources]
+        elif name.startswith(_ANY):
+            setattr(running, name, getattr(running, name) or part)
+
+
+def _shifted(values: Array, shift: Shift) -> Array:
+    new = np.zeros_like(values, shape=(shift.count, *values.shape[1:]))
+    new[: len(values)] = values[: shift.count]
+    new[shift.places] = values[shift.sources]
+    return new
 
 
 def _carry_parts(
@@ -119,7 +175,7 @@ def _carry_parts(
             now = _laid_over(values, getattr(running, name)[match.running_rows])
             fresh[match.rows] = np.where(_differs(began, values), values, now)
             if len(kept[0]):
-                fresh[kept[1]] = getattr(running, name)[kept[0]]
+                fresh[kept[1]] = _laid_over(fresh[kept[1]], getattr(running, name)[kept[0]])
 
 
 def _laid_over(values: Array, others: Array) -> Array:

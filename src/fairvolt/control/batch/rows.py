@@ -29,6 +29,10 @@ def copied(rows: Array) -> Array:
     return np.frombuffer(whole(rows).copy(), rows.dtype)
 
 
+def joined(rows: Array, others: Array) -> Array:
+    return np.concatenate([whole(rows), whole(others)]).view(rows.dtype)
+
+
 def bytes_of(rows: Array) -> Array:
     """With a row for each. `view` would first check their fields, in Python."""
     return np.ndarray((len(rows), rows.itemsize), np.uint8, np.ascontiguousarray(rows))

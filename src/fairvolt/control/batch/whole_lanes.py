@@ -8,8 +8,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt.compiled import TILE, Lane
-from fairvolt.compiled.lanes import Cells, bytes_in_tile, layout
+from fairvolt.compiled.lanes import Cells, Place, bytes_in_tile, layout
+from fairvolt.compiled.storage import zeroed_lines
 from fairvolt.units import Array
+
+_SPARE_SHARE = 0.25  # of a batch that has had to grow. Memory that is never written costs nothing
 
 
 class Group(NamedTuple):
@@ -63,11 +66,28 @@ def scatter(batch: Lane, rows: Array, cells: dict[int, Array]) -> None:
         flat[index] = cells[size]
 
 
-def replace_lanes(batch: Lane, rows: Array, source: Lane) -> None:
-    """By all of the source's, also in the parts that hold no state."""
-    places = _places(batch, rows, only_state=False), _places(source, np.arange(len(source)), only_state=False)
+def replace_lanes(batch: Lane, rows: Array, source: Lane, source_rows: Array) -> None:
+    """Also in the parts that hold no state. The source may be the same batch."""
+    places = _places(batch, rows, only_state=False), _places(source, source_rows, only_state=False)
     for (_, ours, index), (_, theirs, their_index) in zip(*places, strict=True):
         ours[index] = theirs.take(their_index)
+
+
+def set_length(batch: Lane, count: int) -> None:
+    """It keeps its first lanes, and any new ones are yet to be filled."""
+    storage = batch._place.storage
+    if count > len(storage) * TILE:
+        shape = int(count * (1 + _SPARE_SHARE)) // TILE + 1, storage.shape[1]
+        storage, old = zeroed_lines(prod(shape)).reshape(shape), storage
+        storage[: len(old)] = old
+    _move(batch, storage, count)
+
+
+def _move(part: Any, storage: Array, count: int) -> None:
+    """Its parts stay the same objects, since others refer to them."""
+    part._place = Place(storage, part._place.offset, count)
+    for name in layout(type(part)).fields if isinstance(part, Lane) else ():
+        _move(vars(part)[name], storage, count)
 
 
 def copy_lanes(source: Any, source_rows: Array, batch: Any, rows: Array) -> None:

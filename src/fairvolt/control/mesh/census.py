@@ -32,8 +32,8 @@ class Census:
         self._fleet: Fleet | None = None
         self._zones = np.empty(0, np.uint32)  # of that fleet
 
-    def revised(self, fleet: Fleet, heard: Delivery) -> Fleet | None:
-        """Takes one tick's frames. Returns new settings, now and then."""
+    def revised(self, fleet: Fleet, heard: Delivery) -> tuple[Array, Fleet] | None:
+        """Takes one tick's frames. Now and then it returns some rows, and their new settings."""
         self._ticks += 1
         if self._names.shape[0] != len(fleet) or self._ticks % _FORGET_TICKS == 1:
             self._names, self._unnoted = np.zeros((len(fleet), 2, _WORDS), np.uint64), []
@@ -48,7 +48,7 @@ class Census:
         radios, peers = -_BITS * np.log1p(counts / -(_BITS + 1))
         strangers = radios - (fleet.neighbors != NOBODY).sum(axis=1)  # a listed link may come from beyond its range
         outgrown = strangers * _FRAME_S > _OUTGROWN * np.maximum(fleet.settings["round_s"], CROWDED_S)
-        return _among(fleet, at, radios[at], peers[at]) if len(at := np.flatnonzero(outgrown)) else None
+        return (at, _among(fleet.take(at), radios[at], peers[at])) if len(at := np.flatnonzero(outgrown)) else None
 
 
 @kernel
@@ -73,15 +73,15 @@ def _count(
         counts[0, row], counts[1, row] = radios, peers
 
 
-def _among(fleet: Fleet, at: Array, radios: Array, peers: Array) -> Fleet:
+def _among(fleet: Fleet, radios: Array, peers: Array) -> Fleet:
     settings = copied(fleet.settings)
-    was_crowded = is_crowded(settings)[at]
-    by_lot = chance.uniform(voice_dice(settings[at], "census"), 0) * peers < _CANDIDATES
-    settings["beacon"][at] &= was_crowded | by_lot
+    was_crowded = is_crowded(settings)
+    by_lot = chance.uniform(voice_dice(settings, "census"), 0) * peers < _CANDIDATES
+    settings["beacon"] &= was_crowded | by_lot
     for name in ("thinness", "sole_link"):
-        settings[name][at] *= was_crowded | (peers < _CANDIDATES)
-    settings["beacon_gap_s"][at] = 0
+        settings[name] *= was_crowded | (peers < _CANDIDATES)
+    settings["beacon_gap_s"] = 0
     zones = radios / np.maximum(peers, _CANDIDATES)
-    settings["beacons_round_s"][at] = np.maximum(settings["beacons_round_s"][at], zones * _BEACONS * _FRAME_S)
-    settings["peers"][at], settings["round_s"][at] = np.rint(peers), radios * _FRAME_S
+    settings["beacons_round_s"] = np.maximum(settings["beacons_round_s"], zones * _BEACONS * _FRAME_S)
+    settings["peers"], settings["round_s"] = np.rint(peers), radios * _FRAME_S
     return replace(fleet, settings=settings)

@@ -231,16 +231,14 @@ class Orders:
         return (fleet.settings["kind"] == STEPPER) & is_ordered & is_routine
 
     def limited(self, fleet: Fleet, commissioned: Fleet) -> Fleet:
-        """The fleet with the narrowest band and the highest reserve of each device's orders."""
-        self._relimited.update(self._limits)
-        return self.relimited(fleet, commissioned)[0] if self._relimited else fleet
-
-    def relimited(self, fleet: Fleet, commissioned: Fleet) -> tuple[Fleet, Array]:
-        """Brings a fleet that was `limited` before up to date. It also returns the rows that may have changed."""
-        devices, self._relimited = sorted(self._relimited), set()
-        settings, changed = copied(fleet.settings), _rows(fleet, devices)
+        """Any rows of the batch, with the narrowest band and the highest reserve of each device's orders."""
+        ids = fleet.settings["id"].tolist() if self._limits or self._relimited else []
+        if not (devices := [device for device in ids if device in self._limits or device in self._relimited]):
+            return fleet
+        self._relimited.difference_update(devices)
+        settings, changed, rows = copied(fleet.settings), _rows(fleet, devices), _rows(commissioned, devices)
         for name in LIMITS:
-            settings[name][changed] = commissioned.settings[name][changed]
+            settings[name][changed] = commissioned.settings[name][rows]
         bound = defaultdict[tuple[OrderKind, tuple[float, ...], float, bool], list[int]](list)
         for device, row in zip(devices, changed.tolist(), strict=True):
             for order in self._limits.get(device, ()):  # most zones get the same
@@ -251,7 +249,11 @@ class Orders:
                 settings["band_pu"][rows] = settings["band_pu"][rows].clip(*band_pu)
             else:
                 _keep_reserve(settings, rows[settings["kind"][rows] == BATTERY], soc, is_presumed)
-        return replace(fleet, settings=settings), changed
+        return replace(fleet, settings=settings)
+
+    def relimited(self, fleet: Fleet) -> Array:
+        """The rows that are to be `limited` anew."""
+        return _rows(fleet, sorted(self._relimited))
 
     def _step_limits(self, fleet: Fleet) -> None:
         if self._poll and (leads_s := self._poll.clock_leads_s()) is not None:

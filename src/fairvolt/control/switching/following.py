@@ -2,12 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.control.batch.rows import copied, differing
+from fairvolt.control.batch.new_settings import changed_relays, with_rows
+from fairvolt.control.batch.rows import differing
 from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.frames import Delivery
@@ -24,6 +24,11 @@ class Rewiring(NamedTuple):
     rows: Array  # that have just learned of it
     zones: Array  # that it has changed
     restored: Array  # those among them to which a dead section has returned
+
+
+class Refit(NamedTuple):
+    rows: Array
+    part: Fleet  # as those are to be
 
 
 class Following:
@@ -76,8 +81,8 @@ class Following:
 
     def follow(
         self, present: Fleet, tick: int, measured: Array, facts: Mapping[int, Mapping[Key, Fact]]
-    ) -> tuple[Fleet | None, list[Rewiring]]:
-        """Given all the facts of those that have news. No fleet if the `present` one holds."""
+    ) -> tuple[Refit | None, list[Rewiring]]:
+        """Given all the facts of those that have news. No refit if the `present` settings hold."""
         told = {device: self._told.get(device, USUAL_WIRING) for device in facts.keys() | self.unfed.watched}
         assumed = {device: self.assumed(device) for device in told}
         for device, held in facts.items():
@@ -90,11 +95,12 @@ class Following:
         refitting, self._misplaced = changed.keys() | self._misplaced, set()
         if not refitting:
             return None, rewirings
-        fleet = self._refit(present, refitting)
-        same = not differing(fleet.settings, present.settings).any() and np.array_equal(fleet.relays, present.relays)
-        if fleet.regulating is not None and present.regulating is not None:
-            same &= not differing(fleet.regulating, present.regulating).any()
-        return None if same else fleet, rewirings
+        rows, part = refit = self._refit(refitting)
+        before = present.take(rows)
+        same = not (differing(part.settings, before.settings) | changed_relays(before, part)).any()
+        if part.regulating is not None and before.regulating is not None:
+            same &= not differing(part.regulating, before.regulating).any()
+        return None if same else refit, rewirings
 
     def without_strays(self, tick: int, heard: Delivery, differing: Array) -> Delivery:
         """Frames of those who lack its news hold claims for other wires.
@@ -115,7 +121,7 @@ class Following:
     def grow(self, commissioned: Fleet) -> Fleet:
         """Go on with more rows or links. Returns their present settings."""
         self.commissioned, self._ids = commissioned, np.ascontiguousarray(commissioned.settings["id"])
-        return self._refit(commissioned, self._told) if self._told else commissioned
+        return with_rows(commissioned, *self._refit(self._told)) if self._told else commissioned
 
     def _row(self, device: int) -> int:
         return int(self._ids.searchsorted(np.uint32(device)))
@@ -168,18 +174,13 @@ class Following:
                 fleet.relays[row, fleet.relays[row] == zone] = NOBODY
         return fleet
 
-    def _refit(self, fleet: Fleet, devices: Iterable[int]) -> Fleet:
-        alike, settings, relays = defaultdict(list), copied(fleet.settings), fleet.relays.copy()
-        regulating = None if fleet.regulating is None else copied(fleet.regulating)
-        for device in sorted(devices):
-            alike[self.map_of(device), self.assumed(device)].append(device)
-        for (wires, wiring), ids in alike.items():
-            own = self.commissioned.take(rows := self._ids.searchsorted(ids))
-            own = self._rewired(own, wires, wiring) if wires and wiring.moved else own
-            if (lacking := own.relays.shape[1] - relays.shape[1]) > 0:
-                relays = np.pad(relays, ((0, 0), (0, lacking)), constant_values=NOBODY)
-            settings[rows], relays[rows] = own.settings, NOBODY
-            relays[rows, : own.relays.shape[1]] = own.relays
-            if regulating is not None:
-                regulating[rows] = own.regulating
-        return replace(fleet, settings=settings, relays=relays, regulating=regulating)
+    def _refit(self, devices: Iterable[int]) -> Refit:
+        alike, in_order = defaultdict(list), sorted(devices)
+        part = self.commissioned.take(rows := self._ids.searchsorted(np.array(in_order, np.uint32)))
+        for at, device in enumerate(in_order):
+            alike[self.map_of(device), self.assumed(device)].append(at)
+        for (wires, wiring), own in alike.items():
+            if wires and wiring.moved:
+                places = np.array(own)
+                part = with_rows(part, places, self._rewired(part.take(places), wires, wiring), overwrites=True)
+        return Refit(rows, part)

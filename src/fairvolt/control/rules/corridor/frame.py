@@ -219,14 +219,14 @@ class News(NamedTuple):
 
 
 class Decoder:
-    def __init__(self, lanes: int) -> None:
-        self._first, self._said = np.zeros(lanes + 1, np.uint32), Said(0)
+    def __init__(self) -> None:
+        self._said = Said(0)
 
-    def decode(self, heard: Heard) -> News:
+    def decode(self, heard: Heard, lanes: int) -> News:
         if len(heard.sent) > len(self._said):
             self._said = Said(2 * len(heard.sent))
         lane, frame = np.empty(len(heard.lane), np.uint32), np.empty(len(heard.lane), np.uint32)
-        news = News(lane, frame, self._first, self._said)
+        news = News(lane, frame, np.empty(lanes + 1, np.uint32), self._said)
         _decode(heard.lane, heard.index, heard.sent, news)
         return news
 
