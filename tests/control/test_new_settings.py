@@ -72,6 +72,54 @@ def test_rows_that_are_refitted_in_place_go_on_as_in_a_new_batch(change, monkeyp
     assert (in_place != play(world, 12, **options).q_kvar).any()
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_any_history_of_zones_and_relays_goes_on_in_place_as_in_new_batches(seed, monkeypatch):
+    world, rng, step = needing(0.5, zone(70)), np.random.default_rng(seed), Node.step
+    fleets = [replace(commission(world), relays=np.full((70, 2), NOBODY))]
+    for count in rng.choice([1, 5, 70], 12):
+        fleet = replace(fleets[-1], settings=fleets[-1].settings.copy(), relays=fleets[-1].relays.copy())
+        rows = rng.choice(70, count, replace=False)
+        fleet.settings["zone"][rows] = zones = rng.choice(3, count, p=[0.8, 0.1, 0.1])
+        fleet.settings["regulated"][rows] = rng.random(count) < 0.2
+        others = np.where(rng.random((count, 2)) < rng.random(), (zones[:, None] + [1, 2]) % 3, NOBODY)
+        fleet.relays[rows] = np.sort(others)
+        fleets.append(fleet)
+
+    def changing_step(node, inputs):
+        if inputs.tick % 10 == 0 and inputs.tick >= 30:
+            node.take_settings(fleets[inputs.tick // 10 - 2])
+        output = step(node, inputs)
+        sent[-1].append((output.commands["kvar"].tolist(), output.frames.tobytes()))
+        return output
+
+    monkeypatch.setattr(Node, "step", changing_step)
+    sent = []
+    for in_place in (True, False):
+        monkeypatch.setattr(find_rule(DEFAULT_RULE), "refits_in_place", in_place)
+        sent.append([])
+        assert play(world, 14).q_kvar.any()
+    assert sent[0] == sent[1]
+
+
+def test_one_rows_new_zone_and_relay_build_and_copy_no_other_row(monkeypatch):
+    controllers, rows = Controllers(commission(zone(200)), rule := find_rule(DEFAULT_RULE)), np.array([7])
+    part = replace(controllers.fleet.take(rows), relays=np.zeros((1, 1), np.uint32))
+    built, build, settings = [], rule.__init__, []
+    monkeypatch.setattr(rule, "__init__", lambda self, lanes: (built.append(len(lanes.own)), build(self, lanes))[1])
+    for part.settings["zone"] in (1, 2):
+        assert controllers.with_settings(rows, part) is controllers
+        settings.append(controllers.fleet.settings)
+    assert built == [3, 4] and settings[0] is settings[1]
+    assert controllers._rule.lanes.settings["zone"][[6, 7, 200]].tolist() == [0, 2, 0]
+
+
+def test_the_settings_that_it_was_given_are_never_written_to():
+    world = zone(10)
+    controllers = Controllers(fleet := commission(world), find_rule(DEFAULT_RULE))
+    controllers.with_settings(TEN, first := told(world, zone=1)).with_settings(TEN, told(world, zone=2))
+    assert [set(each.settings["zone"]) for each in (fleet, first, controllers.fleet)] == [{0}, {1}, {2}]
+
+
 def cells_of(state):
     for name, part in vars(state).items():
         if isinstance(part, RowState | Lane):

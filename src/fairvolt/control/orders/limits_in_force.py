@@ -14,12 +14,11 @@ import numpy as np
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.bounds import has_sound_terms
 from fairvolt.control.orders.clock_vote import voted_lead_s
+from fairvolt.control.orders.limited_roofs import LimitedRoofs, Timetable
 from fairvolt.control.orders.order import Order, limits_in
 from fairvolt.control.orders.superseding import CLOCK_ERROR_S, displaced, precedence
 from fairvolt.control.settings import Fleet
 from fairvolt.units import SOLAR, TICKS_PER_S, Array
-
-Timetable = frozenset[Order]
 
 _ON_ITS_WAY_S = 20.0  # a limit that seems older when it comes casts doubt on the clocks
 _POLL_GAP_TICKS = 10 * TICKS_PER_S  # and twice as long each time that a poll has not settled it
@@ -43,7 +42,7 @@ class Limits:
         self.deepest: Array | None = None  # the same, for the deepest limit that is in force or may yet be
         self._timetables: dict[int, Timetable] = {}  # by device
         self._presumed: dict[int, float] = {}  # by device whose disk may lack a limit: the depth
-        self._rows: dict[Timetable, Array] | None = None  # the roofs that keep to each. None after a change
+        self._roofs, self._has_news = LimitedRoofs(), True
         self._readings: dict[Timetable, _Reading] = {}
         self._learned_ticks: dict[Timetable, dict[Order, int]] = {}  # when it learned of each limit
         self._tick, self._leads_s = 0, [0.0]
@@ -57,8 +56,9 @@ class Limits:
     ) -> Set[int]:
         """Those of the `held` limits that are for these `zones`. Returns the zones that have any."""
         timetable, limiting_zones = _timetable_of(held, zones)
-        if (self._timetables.pop(device, frozenset()), self._presumed.pop(device, 0.0)) != (timetable, presumed_depth):
-            self._rows = None
+        if (before := self._timetables.pop(device, frozenset())) != timetable:
+            self._roofs.move(device, before, timetable)
+        self._has_news |= (before, self._presumed.pop(device, 0.0)) != (timetable, presumed_depth)
         if timetable:
             self._timetables[device] = timetable
         if presumed_depth:
@@ -72,7 +72,7 @@ class Limits:
         if abs(leads_s[0] - self._leads_s[0]) >= CLOCK_ERROR_S:  # its neighbors' clocks may have been set too
             self._poll_gap_ticks = _POLL_GAP_TICKS
         self._tick, self._leads_s = tick, [*leads_s]
-        if self._rows is None or tick % TICKS_PER_S == 0:
+        if self._has_news or tick % TICKS_PER_S == 0:
             self._find_depths(fleet)
 
     def needs_clocks(self) -> bool:
@@ -93,7 +93,7 @@ class Limits:
 
     def lay_out(self, fleet: Fleet) -> None:
         """For a fleet that has other rows."""
-        self._rows = None
+        self._has_news = True
         self._find_depths(fleet)
 
     def timetable(self, device: int) -> Timetable | None:
@@ -104,7 +104,7 @@ class Limits:
         return self._reading(self._timetables.get(device, frozenset())).pending
 
     def held(self) -> set[Order]:
-        return set().union(*set(self._timetables.values()))
+        return set().union(*self._roofs.timetables)
 
     def share(self, device: int) -> float:
         return self._reading(self._timetables.get(device, frozenset())).share
@@ -120,18 +120,18 @@ class Limits:
         ]
 
     def _find_depths(self, fleet: Fleet) -> None:
-        if self._rows is None:
-            self._rows = _roofs_by_timetable(self._timetables, fleet)
-            self._readings = {each: self._readings[each] for each in self._rows.keys() & self._readings.keys()}
-            self._note_learned(self._rows.keys())
-        depth, deepest = np.zeros((2, len(fleet)), np.float32)
-        for timetable, rows in self._rows.items():
-            reading = self._reading(timetable)
-            depth[rows], deepest[rows] = 1 - reading.share, 1 - reading.least_share
+        if self._has_news:
+            timetables, self._has_news = self._roofs.timetables, False
+            self._readings = {each: self._readings[each] for each in timetables & self._readings.keys()}
+            self._note_learned(timetables)
+        depth, deepest = self._roofs.depths(fleet, self._shares)
         if self._presumed:
             rows = fleet.settings["id"].searchsorted(np.array([*self._presumed], np.uint32))
             depth[rows] = np.maximum(depth[rows], [*self._presumed.values()]) * (fleet.settings["kind"][rows] == SOLAR)
         self.depth, self.deepest = (each if each.any() else None for each in (depth, deepest))
+
+    def _shares(self, timetable: Timetable) -> tuple[float, float]:
+        return (reading := self._reading(timetable)).share, reading.least_share
 
     def _note_learned(self, timetables: Set[Timetable]) -> None:
         known, new = dict[Order, int](), timetables - self._learned_ticks.keys()
@@ -186,12 +186,3 @@ def _timetable_of(held: frozenset[Fact], zones: tuple[int, ...]) -> tuple[Timeta
     limits = filter(has_sound_terms, limits_in(held))
     timetable = frozenset(limit for limit in limits if limit.zone in zones and not limit.ended)
     return timetable, frozenset(limit.zone for limit in timetable)
-
-
-def _roofs_by_timetable(timetables: dict[int, Timetable], fleet: Fleet) -> dict[Timetable, Array]:
-    devices: dict[Timetable, list[int]] = {}
-    for device, timetable in timetables.items():
-        devices.setdefault(timetable, []).append(device)
-    ids, is_roof = np.ascontiguousarray(fleet.settings["id"]), fleet.settings["kind"] == SOLAR
-    rows = {timetable: ids.searchsorted(np.array(own, np.uint32)) for timetable, own in devices.items()}
-    return {timetable: own[is_roof[own]] for timetable, own in rows.items()}
