@@ -141,7 +141,9 @@ def replay(asked):
             profile = cProfile.Profile() if from_s <= tick / TICKS_PER_S < to_s else None
             for name, arguments in calls:
                 began_s = time.thread_time()
-                result = profile.runcall(getattr(host, name), *arguments) if profile else getattr(host, name)(*arguments)
+                result = (
+                    profile.runcall(getattr(host, name), *arguments) if profile else getattr(host, name)(*arguments)
+                )
                 if name != "start":
                     times_ms[tick] = times_ms.get(tick, 0) + 1000 * (time.thread_time() - began_s)
                 if name == "step":
@@ -155,7 +157,10 @@ def replay(asked):
     ticks, ms = np.array([*times_ms]), np.array([*times_ms.values()])
     for part in np.unique(ticks // 200):
         print(f"from {part * 20} s: median, mean and most", *(f"{f(ms[ticks // 200 == part]):.1f}" for f in FIGURES))
-    print(f"{len(host.ids)} rows, mean {ms.mean():.2f} ms; 50, 90, 99, 100%:", *np.percentile(ms, [50, 90, 99, 100]).round(1))
+    print(
+        f"{len(host.ids)} rows, mean {ms.mean():.2f} ms; 50, 90, 99, 100%:",
+        *np.percentile(ms, [50, 90, 99, 100]).round(1),
+    )
     print(f"over 30, 50 and 100 ms: {[int((ms > most).sum()) for most in (30, 50, 100)]} of {len(ms)}")
     print("slowest:", {int(ticks[at]): round(ms[at]) for at in np.argsort(-ms)[:12]}, "hash", sent.hexdigest()[:12])
     if stats.stats:

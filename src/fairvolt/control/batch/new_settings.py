@@ -115,15 +115,15 @@ def _suits(running: Any, new: Any) -> bool:
 class Shift(NamedTuple):
     """A batch gets another number of lanes, and some of those that stay get other places."""
 
-    count: int
+    length: int
     sources: Array
     places: Array
 
 
 class Implant(NamedTuple):
-    count: int  # of the running batch's lanes
+    length: int  # of the running batch
     places: Array  # that get new ones, after any shift
-    new_count: int  # of the batch that has those
+    new_length: int  # of the batch that has those
     sources: Array
     shift: Shift | None = None
 
@@ -131,11 +131,11 @@ class Implant(NamedTuple):
 def implant(running: Any, new: Any, how: Implant, is_tiled: bool = False) -> None:
     """Lanes of `new` take places in `running`. A part that `is_tiled` has had its cells moved with the whole."""
     shift = how.shift
-    if isinstance(new, Lane) and not is_tiled and (len(running), len(new)) == (how.count, how.new_count):
+    if isinstance(new, Lane) and not is_tiled and (len(running), len(new)) == (how.length, how.new_length):
         if shift:
-            set_length(running, max(how.count, shift.count))
+            set_length(running, max(how.length, shift.length))
             replace_lanes(running, shift.places, running, shift.sources)
-            set_length(running, shift.count)
+            set_length(running, shift.length)
         replace_lanes(running, how.places, new, how.sources)
     for name, part in vars(new).items():
         if type(part) is Column:
@@ -151,8 +151,8 @@ def implant(running: Any, new: Any, how: Implant, is_tiled: bool = False) -> Non
 
 
 def _shifted(values: Array, shift: Shift) -> Array:
-    new = np.zeros_like(values, shape=(shift.count, *values.shape[1:]))
-    new[: len(values)] = values[: shift.count]
+    new = np.zeros_like(values, shape=(shift.length, *values.shape[1:]))
+    new[: len(values)] = values[: shift.length]
     new[shift.places] = values[shift.sources]
     return new
 

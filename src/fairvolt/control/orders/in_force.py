@@ -236,9 +236,9 @@ class Orders:
         if not (devices := [device for device in ids if device in self._limits or device in self._relimited]):
             return fleet
         self._relimited.difference_update(devices)
-        settings, changed, rows = copied(fleet.settings), _rows(fleet, devices), _rows(commissioned, devices)
+        settings, changed, homes = copied(fleet.settings), _rows(fleet, devices), _rows(commissioned, devices)
         for name in LIMITS:
-            settings[name][changed] = commissioned.settings[name][rows]
+            settings[name][changed] = commissioned.settings[name][homes]
         bound = defaultdict[tuple[OrderKind, tuple[float, ...], float, bool], list[int]](list)
         for device, row in zip(devices, changed.tolist(), strict=True):
             for order in self._limits.get(device, ()):  # most zones get the same
