@@ -136,9 +136,11 @@ def replay(asked):
     ready_kernels()
     host, sent, times_ms = Host(ClusterFolder(asked.folder / "cluster"), 0), hashlib.sha256(), {}
     (from_s, to_s, least_ms), stats = asked.profile, pstats.Stats()
+    crowding = np.zeros(asked.cold_mb * 2**17)
     with short_collections(is_brief=False):
         for tick, calls in zip(range(asked.seconds * TICKS_PER_S), taped(asked.folder), strict=False):
             profile = cProfile.Profile() if from_s <= tick / TICKS_PER_S < to_s else None
+            crowding += 1
             for name, arguments in calls:
                 began_s = time.thread_time()
                 result = (
@@ -184,5 +186,6 @@ if __name__ == "__main__":
     recording.add_argument("--changes-until", type=int, default=10**6)
     recording.add_argument("--limits", type=int, default=0, help="the seconds between limits to every zone")
     replaying.add_argument("--profile", type=float, nargs=3, default=(0, 0, 0))
+    replaying.add_argument("--cold-mb", type=int, default=0, help="of other work between ticks, as in real time")
     arguments = parser.parse_args()
     arguments.job(arguments)

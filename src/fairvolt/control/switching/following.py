@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +11,7 @@ from fairvolt.control.batch.new_settings import changed_relays, with_rows
 from fairvolt.control.batch.rows import differing
 from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.facts.gossip import Facts
+from fairvolt.control.facts.holding import Holding
 from fairvolt.control.frames import Delivery
 from fairvolt.control.settings import NOBODY, USUAL_WIRING, Fleet, WireMap, Wiring
 from fairvolt.control.switching.unfed import Unfed, Watch, is_in_service
@@ -74,19 +76,23 @@ class Following:
         if not self._maps:
             return
         devices = np.array(sorted(facts.rewired | self._unvouched), np.uint32)
-        rows = self._ids.searchsorted(devices)
+        rows, wiring_of = self._ids.searchsorted(devices), cache(_wiring)
         for device in devices[is_in_service(self.commissioned.settings["kind"][rows], measured[rows])].tolist():
-            for fact in wires.vouchers(facts.held_by(device), device) if (wires := self.map_of(device)) else ():
-                facts.conclude(device, fact)
+            held, wires = facts.holding(device), self.map_of(device)
+            if wires and wiring_of(wires, held).idle:
+                for fact in wires.vouchers(held.unsigned, device):
+                    facts.conclude(device, fact)
 
     def follow(
-        self, present: Fleet, tick: int, measured: Array, facts: Mapping[int, Mapping[Key, Fact]]
+        self, present: Fleet, tick: int, measured: Array, facts: Mapping[int, Holding]
     ) -> tuple[Refit | None, list[Rewiring]]:
         """Given all the facts of those that have news. No refit if the `present` settings hold."""
         told = {device: self._told.get(device, USUAL_WIRING) for device in facts.keys() | self.unfed.watched}
         assumed = {device: self.assumed(device) for device in told}
+        wiring_of = cache(_wiring)
         for device, held in facts.items():
-            self._take_news(tick, device, held)
+            if (wires := self.map_of(device)) and (wiring := wiring_of(wires, held)) != told[device]:
+                self._take_news(tick, device, wires, held.unsigned, wiring)
         self.unfed.step(self._ids, self.commissioned.settings["kind"], measured)
         changed = {device: old for device, old in assumed.items() if old != self.assumed(device)}
         # What only its meter had shown it was not in its digest, so it has been listening to the uninformed.
@@ -126,13 +132,9 @@ class Following:
     def _row(self, device: int) -> int:
         return int(self._ids.searchsorted(np.uint32(device)))
 
-    def _take_news(self, tick: int, device: int, facts: Mapping[Key, Fact]) -> None:
-        if not (wires := self.map_of(device)):
-            return
-        if (told := wires.wiring(facts)) == self._told.get(device, USUAL_WIRING):
-            return
+    def _take_news(self, tick: int, device: int, wires: WireMap, facts: Mapping[Key, Fact], told: Wiring) -> None:
         self._told[device] = told
-        (self._unvouched.add if wires.vouchers(facts, device) else self._unvouched.discard)(device)
+        (self._unvouched.add if told.idle and wires.vouchers(facts, device) else self._unvouched.discard)(device)
         self.unfed.watched.pop(device, None)
         if tie := wires.only_tie_for(facts, device):
             own, neighbors = self.commissioned.settings[row := self._row(device)], self.commissioned.neighbors[row]
@@ -184,3 +186,8 @@ class Following:
                 places = np.array(own)
                 part = with_rows(part, places, self._rewired(part.take(places), wires, wiring), overwrites=True)
         return Refit(rows, part)
+
+
+def _wiring(wires: WireMap, held: Holding) -> Wiring:
+    """Most controllers of a zone share their holding, and so this work."""
+    return wires.wiring(held.unsigned)
