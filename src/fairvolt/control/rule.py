@@ -110,6 +110,10 @@ class Rule(RowState, ABC):
         """For `spares_wires`: a time that the lanes of a zone agree on."""
         raise NotImplementedError
 
+    def common_ratio(self, lanes: Array) -> Array:
+        """For `spares_wires`: their zone's, without their own droop."""
+        raise NotImplementedError
+
     def sun_around(self, lanes: Array) -> Array:
         """For `spares_wires`: the sun of the roofs that they hear, or NaN."""
         raise NotImplementedError
