@@ -58,7 +58,9 @@ def changes_and_limits(out):
 
 def installations(out, scenario, count):
     bus, table = scenario.buses.name[scenario.devices.bus[0]], out.parent / "new.csv"
-    table.write_text("device,bus,kind,kva,kw\n" + "".join(f"new{at},{bus},solar,0.01,0.01\n" for at in range(count)))
+    table.write_text(
+        "device,bus,kind,kva,kw,ramp_kw_s\n" + "".join(f"new{at},{bus},solar,0.01,0.01,0.01\n" for at in range(count))
+    )
     words = "enroll", "--csv", table, "--cluster", out, "--timeout", "200"
     return {"exit": subprocess.run([*FAIRVOLT, *words], capture_output=True).returncode}
 
