@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.audits.runs import audit, broken, first_breach, judge, play, state, steps
 
 import fairvolt
@@ -95,6 +96,12 @@ def test_those_behind_a_full_element_give_up_equal_shares(street, kva, ratios, r
 def test_they_are_at_their_limit_for_a_bus_that_is_out_of_band(street, kva, rules):
     scenario = replace(street(kva / 2.2, 20, lane=60), solar=0.0, load=100.0)
     assert broken(audit(scenario, ratio=steps((0, [0.5, 0.5, 2]))), "voltage") == rules
+
+
+@still_broken("wires excuse a bus even while voltage still comes first")
+def test_wires_excuse_no_bus_in_the_first_150_seconds(street):
+    scenario = replace(street(21 / 2.2, 20, lane=60), solar=0.0, load=100.0)
+    assert_mended(broken(audit(scenario, ratio=steps((0, [0.5, 0.5, 2]))), "voltage"), 1)
 
 
 @pytest.mark.parametrize(("kva", "vars_given", "is_excused"), [(19.5, 0.5, True), (18.2, 0, True), (40, 0.5, False)])

@@ -48,6 +48,11 @@ class Limits:
         # Of the superseded limits of a device that may not have heard of a later one.
         self._outdated = _Shares(0, np.ones(count), np.zeros(count))
 
+    @property
+    def ordered_depth(self) -> Array:
+        """For each device, what the highest limit that may now be in force takes off."""
+        return 1 - self._recent[-1].most
+
     def take_superseded(self, limits: Sequence[GivenOrder], tick: int) -> list[GivenOrder]:
         """Those that a later one outlasts, which need not be followed any further."""
         superseded, covered_until = [], dict[tuple[int, bool], int]()

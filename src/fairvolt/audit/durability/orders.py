@@ -98,6 +98,10 @@ class Orders:
         given = {key: each for order in self._given.values() for key, each in order.remembered().items()}
         return (self._over or {}) | given
 
+    @property
+    def limit_depth(self) -> Array:
+        return self._limits.ordered_depth
+
     def note_wires(self, reported_at: Array) -> None:
         self._radios, self._reported_at = None, reported_at
 
