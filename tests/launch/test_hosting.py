@@ -65,6 +65,12 @@ def test_the_feeders_own_solar_stays_unless_it_is_named():
     assert answer(scenario, grow="*")["hosting_kw"] == just_under(70)
 
 
+@pytest.mark.parametrize("change", [{"kind": "retire"}, {"kind": "capacity", "scale": 0.25}])
+def test_a_roof_counts_only_for_what_the_scenario_leaves_of_it(change):
+    scenario = with_events(feeder("a", "b"), [{"at_s": 0, "devices": ["b"], **change}])
+    assert answer(scenario)["hosting_kw"] == just_under(70)
+
+
 def test_a_feeder_that_is_out_of_band_already_takes_none():
     study = hosting(feeder(source_pu=1.08), ["none"], jobs=1, cases=1)
     assert table_rows(study)[0]["hosting_kw"] == 0

@@ -21,10 +21,21 @@ _SIZED = ("kva", "kw", "ramp_kw_s", "kw_min", "kw_max", "kvar_inject", "kvar_abs
 _TAPS_AWAY = 3  # further than a regulator's band is wide
 
 
+def lasting_solar_kw(scenario: Scenario) -> Array:
+    """For each device, as the scenario's retirements and changes of rating leave it."""
+    devices = scenario.devices
+    kw, is_enrolled = devices.kw * (devices.kind == SOLAR), scenario.enrolled_at_start.copy()
+    for event in scenario.events:
+        if event.kind == "capacity":
+            kw[event.devices] *= event.fields["scale"]
+        elif event.kind in ("enroll", "retire"):
+            is_enrolled[event.devices] = event.kind == "enroll"
+    return kw * (is_enrolled | ~devices.takes_part | (scenario.own_curve > 0))  # its own curves keep it on the grid
+
+
 def growing_solar(scenario: Scenario, pattern: str | None) -> Array:
     """For each device, whether it grows."""
-    devices = scenario.devices
-    solar = (devices.kind == SOLAR) & (devices.kw > 0)
+    devices, solar = scenario.devices, lasting_solar_kw(scenario) > 0
     if not solar.any():
         raise InputError(f"{scenario.name}: has no solar to grow; `fairvolt import --solar N` places some")
     if pattern is None:
@@ -44,7 +55,7 @@ def as_case(scenario: Scenario, grow: str | None, added_kw: float, case: int) ->
     """
     growing = growing_solar(scenario, grow)
     devices = scenario.devices
-    factor = np.where(growing, added_kw / devices.kw[growing].sum(), 1)
+    factor = np.where(growing, added_kw / lasting_solar_kw(scenario)[growing].sum(), 1)
     sized = {name: getattr(devices, name) for name in _SIZED}
     sized = {name: column * np.where(np.isfinite(column), factor, 1) for name, column in sized.items()}
     scenario = replace(scenario, devices=replace(devices, **sized))

@@ -15,7 +15,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid.solution import NoPowerFlow
 from fairvolt.launch.alternatives import CHEAP_RULES, Row, rows_of
 from fairvolt.launch.hosting.confirm import Confirmation, confirm
-from fairvolt.launch.hosting.fleet import MOST_CASES, USUAL_CASES, as_case, growing_solar
+from fairvolt.launch.hosting.fleet import MOST_CASES, USUAL_CASES, as_case, growing_solar, lasting_solar_kw
 from fairvolt.launch.hosting.limits import VOLTAGE, Limit, Limits
 from fairvolt.launch.hosting.search import Capacity, Search, Trial
 from fairvolt.launch.hosting.settling import with_weather_held
@@ -25,7 +25,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.switchgear import switchgear_events
 from fairvolt.simulation.checkpoints import Checkpoints
 from fairvolt.simulation.options import varied
-from fairvolt.units import SOLAR, Array
+from fairvolt.units import Array
 from fairvolt.workers import in_parallel, job_count, on_demand
 
 USUAL_RULES = (*CHEAP_RULES, DEFAULT_RULE)
@@ -66,11 +66,11 @@ class Hosting:
     @property
     def today_kw(self) -> float:
         """Of the solar that grows."""
-        return float(self.scenario.devices.kw[self.growing].sum())
+        return float(lasting_solar_kw(self.scenario)[self.growing].sum())
 
     @property
     def fixed_kw(self) -> float:
-        return float(self.scenario.devices.kw[(self.scenario.devices.kind == SOLAR) & ~self.growing].sum())
+        return float(lasting_solar_kw(self.scenario)[~self.growing].sum())
 
     @property
     def load_kw(self) -> float:
