@@ -54,7 +54,7 @@ def test_a_paused_zone_is_not_green_and_an_opt_out_is_no_pause(visit, opted_out,
         dashboard.show(standing(FULL | {"opted_out": opted_out}))
         page = visit(dashboard.url)
         assert page.locator(f"#rows .pill.{state}").count() == 2
-        assert [cell(page, "paused"), cell(page, "opted out")] == [paused, str(opted_out)]
+        assert [cell(page, "paused"), cell(page, "opted out")] == [paused, str(opted_out or "\N{EN DASH}")]
 
 
 def test_the_live_page_lists_no_event_before_its_time(live):

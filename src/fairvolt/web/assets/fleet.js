@@ -13,7 +13,7 @@ const FIGURES = {
   measured: (zone) => `${fixed(zone.measured)} of ${fixed(zone.devices)}`,
   "without power": countOf("dark"),
   paused: countOf("paused"),
-  "opted out": countOf("opted_out"),
+  "opted out": (zone) => countOf("opted_out")({ ...zone, all_seen: zone.all_seen && !zone.paused }), // a pause hides them
   "acting alone": countOf("alone"),
   "out of band": (zone) => (zone.out_at_least ? `at least ${fixed(zone.out_at_least)}` : fixed(zone.out_of_band)),
   "excursion, s": (zone) => fixed(zone.measured || zone.spell_s ? zone.spell_s : NaN),
