@@ -1,14 +1,16 @@
 """fairvolt year"""
 
 import argparse
+import sys
 
 from fairvolt import files
 from fairvolt.cli.year_options import add_year_options, chosen_sources
 from fairvolt.launch.study_files import text_table
-from fairvolt.launch.year.alternatives import TITLES, USUAL, alternatives
+from fairvolt.launch.year.accuracy import TOLERANCE
+from fairvolt.launch.year.alternatives import TITLES, USUAL, Alternative, alternatives
 from fairvolt.launch.year.figures import PRICES, read_prices
 from fairvolt.launch.year.page import FILES, PAGE, write_year
-from fairvolt.launch.year.study import Effort, year
+from fairvolt.launch.year.study import USUAL_SPEED, Effort, year
 from fairvolt.launch.year.table import Result, conclusion, notes, table
 from fairvolt.launch.year.weather import year_weather
 from fairvolt.memory import rare_collections
@@ -21,13 +23,12 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add("--rows", default=",".join(USUAL), metavar="A,B", help=f"of {', '.join(TITLES)} (default: the first four)")
     add("--price", nargs="+", action="extend", default=[], metavar="NAME=DOLLARS", help=f"of {', '.join(PRICES)}")
     add("--days", type=int, default=usual.days, metavar="N", help="days to sample (default: %(default)s)")
-    # A speed of 1 has no error of its own, and takes 60 times as long. journal/decisions/a-year-in-minutes.md
     add(
         "--speed",
         type=float,
-        default=usual.speed,
         metavar="N",
-        help="how much faster than real the weather passes; 1 is exact (default: %(default)g)",
+        help=f"how much faster than real the weather passes; 1 is exact (default: {usual.speed:g}, "
+        f"or as much slower as it takes to agree with the exact check within {100 * TOLERANCE:g}%%)",
     )
     add(
         "--check-days",
@@ -40,14 +41,23 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 @rare_collections()
 def main(args: argparse.Namespace) -> int:
-    effort, prices = Effort(args.days, args.speed, args.check_days), read_prices(args.price)
+    speed = USUAL_SPEED if args.speed is None else args.speed
+    effort, prices = Effort(args.days, speed, args.check_days, may_slow=args.speed is None), read_prices(args.price)
     scenario = load_scenario(args.scenario)
     weather = year_weather(scenario, chosen_sources(args))
     with files.Claim(args.out, FILES) as claim:
         rows = alternatives(scenario, args.rows.replace(",", " ").split())
-        study = year(scenario, rows, weather, effort, args.jobs, args.out)
+        study = year(scenario, rows, weather, effort, args.jobs, args.out, _tell_of_slowing)
         write_year(study, prices, claim)
     results = [Result(each, prices) for each in study.estimates]
     print(conclusion(results), text_table(*table(results)), "\n".join(notes(study, prices)), sep="\n\n")
     print(f"\nWrote {args.out / PAGE}, and CSV files beside it")
     return 0
+
+
+def _tell_of_slowing(row: Alternative, speed: float) -> None:
+    print(
+        f'"{row.title}" may be over {TOLERANCE:.0%} off in faster weather, so its days run again at speed {speed:g}. '
+        f"For the rough figures now, press Ctrl-C and add --speed {USUAL_SPEED:g}.",
+        file=sys.stderr,
+    )

@@ -1,14 +1,17 @@
 """A year's figures, against what can be worked out by hand or run exactly."""
 
+import csv
 from dataclasses import replace
 
 import numpy as np
 import pytest
 from rigs.grids import member_feeders
 from rigs.grids.tiny_grids import fitted, tiny
-from rigs.grids.years import HOUR, even_year, uneven_year
+from rigs.grids.years import HOUR, even_year, uneven_year, write_year
 
+from fairvolt.cli import main
 from fairvolt.launch.year import study
+from fairvolt.launch.year.accuracy import is_slow_enough
 from fairvolt.launch.year.alternatives import alternatives, with_ieee_1547
 from fairvolt.launch.year.days import sample_of, unseen_stretches
 from fairvolt.launch.year.figures import BATTERY_KWH, LOSSES, OUT_OF_BAND, SUN_LOST, totals
@@ -17,6 +20,7 @@ from fairvolt.launch.year.study import Effort, year
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.model import SELF_CONSUMPTION
 from fairvolt.scenario.overrides import with_overrides
+from fairvolt.scenario.write import write_scenario
 
 # Its bus is at 1.1 pu in full sun, and over 1.05 from half of that.
 ROOF = tiny([-1, 0], [{"bus": 1, "kind": "solar", "kva": 120, "kw": 100, "ramp_kw_s": 50}], x_ohm=0)
@@ -72,6 +76,32 @@ def test_the_error_shows_what_the_speed_does(monkeypatch):
     value, error = figures(ROOF, even_year(), "ieee1547", days=3, speed=300, checked_days=1)
     assert 0.01 < error[SUN_LOST] / value[SUN_LOST] < 0.5
     assert np.isnan(figures(ROOF, even_year(), "ieee1547", days=3, speed=300)[1]).all()
+
+
+@pytest.mark.parametrize(("per_speed", "speed"), [(0, 60), (0.003, 20), (0.01, 6), (0.07, 1)])
+def test_the_command_slows_the_weather_until_a_figure_is_within_a_tenth(monkeypatch, tmp_path, per_speed, speed):
+    """Controllers' own timers last longer in faster weather. Here that costs sun in step with the speed."""
+    true_run = run_stretches
+
+    def with_a_bias(feeder, has_boxes, weather, stretches):
+        counts = true_run(feeder, False, weather, replace(stretches, speed=3600, lead_in_speed=3600))
+        return replace(counts, lost_kwh=counts.sun_kwh * 0.05 * (1 + per_speed * (stretches.speed - 1)))
+
+    monkeypatch.setattr(study, "run_stretches", with_a_bias)
+    write_scenario(ROOF, tmp_path / "roof")
+    command = ["year", str(tmp_path / "roof"), *write_year(tmp_path, even_year()), "--rows", "fairvolt", "--days", "3"]
+
+    def lost_kwh(*more):
+        assert main([*command, "--jobs", "1", "--out", str(tmp_path / "out"), *more]) == 0
+        with open(tmp_path / "out/year.csv", encoding="utf-8-sig", newline="") as file:
+            return float(next(csv.DictReader(file))["sun_lost_kwh"])
+
+    assert lost_kwh() == lost_kwh("--speed", str(speed)) == pytest.approx(lost_kwh("--speed", "1"), rel=0.1)
+
+
+def test_checked_hours_vouch_for_no_figure_that_they_do_not_have():
+    none, floor = np.zeros((8, 1)), np.array([10])
+    assert is_slow_enough(np.array([20]), none, none, floor) and not is_slow_enough(np.array([900]), none, none, floor)
 
 
 @pytest.fixture(scope="module")

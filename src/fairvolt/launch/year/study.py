@@ -1,6 +1,6 @@
 """A year's figures for each alternative, from representative days, with a check on days that these did not see."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass, replace
 from functools import partial
@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.errors import InputError
+from fairvolt.launch.year.accuracy import error_of_speed, is_slow_enough, negligible
 from fairvolt.launch.year.alternatives import Alternative
 from fairvolt.launch.year.counts import Counts
 from fairvolt.launch.year.days import Sample, sample_of, unseen_stretches
@@ -26,6 +27,7 @@ from fairvolt.workers import job_count, on_demand
 
 USUAL_DAYS, USUAL_SPEED, USUAL_CHECKED_DAYS = 24, 60.0, 1
 MOST_SPEED = 300
+_SLOWER_SPEEDS = (20.0, 6.0, 1.0)
 _QUASI_STATIC_GAIN = 16  # with no controllers to wait for, the weather goes that much faster, for that many more days
 _HOUR_S = 3600
 _CHECK_S = 3 * _HOUR_S
@@ -41,6 +43,7 @@ class Effort:
     days: int = USUAL_DAYS
     speed: float = USUAL_SPEED
     checked_days: int = USUAL_CHECKED_DAYS
+    may_slow: bool = False  # for each row with boxes, until its check agrees
 
     def __post_init__(self) -> None:
         if not 1 <= self.days <= DAYS:
@@ -66,6 +69,7 @@ class Estimate:
     sample: Sample
     days: Counts  # a row for each of the sample's
     missed: Array | None  # (checked stretches, FIGURES): each one's part of what an exact year would have more
+    speed: float
 
     def yearly(self, of_days: Array) -> Array:
         return self.sample.weights @ of_days
@@ -79,9 +83,7 @@ class Estimate:
         """The year's figures times `mix`, and their error: NaN if it is not known."""
         days = totals(self.days) @ mix
         missed = np.full_like(days, np.nan) if self.missed is None else self.missed @ mix
-        # Differences that happen to cancel do not show that there is no error.
-        of_speed = np.hypot(missed.sum(axis=0), missed.std(axis=0) * np.sqrt(len(missed)))
-        return self.yearly(days), np.hypot(self.sample.error(days), of_speed)
+        return self.yearly(days), np.hypot(self.sample.error(days), error_of_speed(missed))
 
 
 @dataclass(frozen=True)
@@ -99,6 +101,7 @@ def year(
     effort: Effort,
     jobs: int | None = None,
     out: Path | None = None,
+    on_slowing: Callable[[Alternative, float], object] = lambda row, speed: None,
 ) -> Year:
     """`out` keeps what is done, so that the same inputs go on from there."""
     worlds = {row.name: row for row in rows if not row.same_as}
@@ -110,27 +113,49 @@ def year(
     all_counts = run([(name, unboxed) for name, row in worlds.items() if not row.has_boxes], "days with no boxes")
     is_known = all_counts and len(samples[False].days) == DAYS
     samples[True] = sample_of(weather, effort.days, known=hours_out_by_day(all_counts.values()) if is_known else None)
-    days = {False: unboxed, True: whole_days(scenario, samples[True].days, effort.speed)}
+    days = {
+        name: whole_days(scenario, samples[True].days, effort.speed) if row.has_boxes else unboxed
+        for name, row in worlds.items()
+    }
 
     # Hours, since a whole exact day would keep one core busy long after the others have ended.
     count = effort.checked_days * DAY_S // _CHECK_S * (effort.speed > 1)
     starts_s, stands_for = unseen_stretches(weather, samples[True], _CHECK_S, count, scenario.seed)
     exact = Stretches(starts_s, _CHECK_S, 1, _CHECK_LEAD_IN_S, effort.speed)
-    checks = {
-        has_boxes: [exact, replace(exact, speed=own.speed, is_quasi_static=own.is_quasi_static)] * (count > 0)
-        for has_boxes, own in days.items()
-    }
-    wanted = [(name, each) for name, row in worlds.items() for each in (days[row.has_boxes], *checks[row.has_boxes])]
-    all_counts |= run([task for task in wanted if task not in all_counts], "days with boxes, and checks")
+
+    def checks(name: str) -> list[Task]:
+        quick = replace(exact, speed=days[name].speed, is_quasi_static=days[name].is_quasi_static)
+        return [(name, exact), (name, quick)] * (count > 0)
+
+    def checked(name: str) -> list[Array]:
+        return [totals(all_counts[task]) * stands_for[:, None] for task in checks(name)]
+
+    def run_missing(wanted: Iterable[Task], label: str) -> None:
+        if missing := [task for task in dict.fromkeys(wanted) if task not in all_counts]:
+            all_counts.update(run(missing, label))
+
+    run_missing([*days.items(), *(task for name in worlds for task in checks(name))], "days with boxes, and checks")
+    first = {name: all_counts[name, days[name]] for name, row in worlds.items() if row.has_boxes}
+
+    def agrees(name: str) -> bool:
+        yearly = samples[True].weights @ totals(first[name])
+        of_exact, of_quick = checked(name)
+        return is_slow_enough(yearly, of_exact, of_quick, negligible(scenario, first[name]))
+
+    too_fast = [*first] if effort.may_slow and count else []
+    for speed in (each for each in _SLOWER_SPEEDS if each < effort.speed):
+        too_fast = [name for name in too_fast if not agrees(name)]
+        days |= dict.fromkeys(too_fast, whole_days(scenario, samples[True].days, speed))
+        run_missing((task for name in too_fast for task in checks(name)), f"checks at speed {speed:g}")
+    for name in (name for name in first if days[name].speed < effort.speed):
+        on_slowing(worlds[name], days[name].speed)
+    run_missing(days.items(), "days with boxes, more slowly")
 
     def estimate(row: Alternative) -> Estimate:
-        name = row.same_as or row.name
-        of_days, checked = (
-            all_counts[name, days[row.has_boxes]],
-            [totals(all_counts[name, each]) for each in checks[row.has_boxes]],
-        )
-        missed = np.subtract(*checked) * stands_for[:, None] if checked else None
-        return Estimate(row, samples[row.has_boxes], of_days, 0 * totals(of_days) if effort.speed == 1 else missed)
+        own = days[name := row.same_as or row.name]
+        of_days, missed = all_counts[name, own], np.subtract(*checked(name)) if count else None
+        missed = 0 * totals(of_days) if own.speed == 1 else missed
+        return Estimate(row, samples[row.has_boxes], of_days, missed, own.speed)
 
     return Year(scenario, weather, effort, list(map(estimate, rows)))
 

@@ -132,9 +132,11 @@ def notes(study: Year, prices: Mapping[str, float]) -> list[str]:
     effort, rows = study.effort, [each.alternative for each in study.estimates]
     method = f"The figures are of {_days(effort.days)}"
     if effort.speed > 1:
+        speeds = [(each.alternative.title, each.speed) for each in study.estimates if each.alternative.has_boxes]
+        paces = " and ".join(f'{_pace(speed)} for "{title}"' for title, speed in speeds) or _pace(effort.speed)
         method = (
-            f"With boxes, the figures are of {_days(effort.days)}, with the weather {effort.speed:g} times as fast as "
-            f"it is. With none, they are of {_days(effort.days_without_boxes)}, in steps of "
+            f"With boxes, the figures are of {_days(effort.days)}, with the weather {paces}. "
+            f"With none, they are of {_days(effort.days_without_boxes)}, in steps of "
             f"{effort.speed_without_boxes * TICK_S:g} s"
         )
     if effort.speed == 1:
@@ -156,6 +158,10 @@ def notes(study: Year, prices: Mapping[str, float]) -> list[str]:
         "The scenario's own events and faults are left out.",
         f"The prices are {priced}; anything else counts as free." if prices else "Give --price to see dollars.",
     ]
+
+
+def _pace(speed: float) -> str:
+    return f"{speed:g} times as fast as it is" if speed > 1 else "at its true speed"
 
 
 def _days(count: int) -> str:
