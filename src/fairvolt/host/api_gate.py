@@ -15,6 +15,7 @@ from fairvolt.host.api_messages import (
     MESH_PATH,
     ORDERS_PATH,
     RELEASE_PATH,
+    SWITCHES_PATH,
     list_field,
     refuse_unknown_fields,
 )
@@ -81,7 +82,8 @@ def judge(
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the key of {void.name} was revoked or rotated out")
     # A machine commands before it has caught up, so a crew must be able to stop it.
     needs_revocations = any(author_of(order) and not is_pause(order) for order in orders)
-    if not (only_reads or keys.has_caught_up or (request.path in _NEVER_HELD_UP and not needs_revocations)):
+    briefs = request.path == SWITCHES_PATH and badge.serial == LAST_SERIAL  # no list can revoke operator-key
+    if not (only_reads or keys.has_caught_up or briefs or (request.path in _NEVER_HELD_UP and not needs_revocations)):
         return Entry(badge.name, HTTPStatus.SERVICE_UNAVAILABLE, _NOT_CAUGHT_UP)
     return Entry(badge.name)
 

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 from fairvolt.control.facts.as_items import Kept
-from fairvolt.control.facts.fact import Fact, decoded
+from fairvolt.control.facts.fact import Fact, FactKind, decoded
 from fairvolt.control.node import Node
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import name_field, refuse_unknown_fields
@@ -19,9 +19,13 @@ class SwitchRequest(NamedTuple):
     version: int | None  # None dates it on arrival
     via: str | None  # the only controller to be told; the others hear it by radio
     awaited: Fact | None = None  # as an answer has given it: a host says whether its store has synced that
+    passed_on: tuple[Fact, ...] | None = None  # in place of all that: states that another box holds, if any
+    teller: int | None = None  # that box
 
 
 def parse_switch(message: Mapping[str, Any]) -> SwitchRequest:
+    if "held" in message:
+        return _passed_on(message)
     refuse_unknown_fields(message, {"switch", "state", "version", "device", "stored"})
     if message.get("state", "open") not in ("open", "closed"):
         raise InputError("`state` must be open or closed")
@@ -38,10 +42,46 @@ def parse_switch(message: Mapping[str, Any]) -> SwitchRequest:
     return SwitchRequest(name, closed, message.get("version"), via, awaited)
 
 
+def _passed_on(message: Mapping[str, Any]) -> SwitchRequest:
+    refuse_unknown_fields(message, {"held", "teller"})
+    try:
+        facts = tuple(fact for text in message["held"] for fact in decoded(bytes.fromhex(text)))
+    except (TypeError, ValueError):
+        raise InputError("`held` must be as in an answer") from None
+    if any(fact.kind != FactKind.SWITCH or fact.version > _MOST_CHOSEN_VERSION + _MOST_LEAD for fact in facts):
+        raise InputError("`held` must be as in an answer")
+    if type(teller := message.get("teller", None if facts else 0)) is not int or not 0 <= teller < 2**32:
+        raise InputError("`teller` must be the id of the box that holds those states")
+    return SwitchRequest("", None, None, None, passed_on=facts, teller=teller)
+
+
+def _answer_held(node: Node, passed_on: Sequence[Fact], teller: int | None) -> dict[str, Any]:
+    """A box takes them as if it had heard them from the `teller`, so they end with that one's revocation."""
+    if node.keeping.stores:
+        return {"status": "refused", "reason": "a host has all switch states from its cell's store"}
+    if not node.running.all():
+        return {"status": "retry", "reason": "the controller is not running"}
+    facts, wires = node.facts, node.following.map_of(device := node.ids.item(0))
+    if not wires:
+        return {"status": "heard", "held": [], "saved": True}
+    usual = wires.usual_states()
+    for fact in (due := [fact for fact in passed_on if fact.key in usual]):
+        facts.give([device], fact, teller)
+    held = facts.held_by(device)
+    return {
+        "status": "heard",
+        "held": [held[key].encode().hex() for key in usual if key in held],
+        "saved": all(facts.is_saved(device, fact) for fact in due if fact.key in held),
+        "zone": wires.zone_of(wires.moved(held), device),
+    }
+
+
 def answer_switch(
     node: Node, version_now: int, request: SwitchRequest, ids: Mapping[str, int], hosts: Sequence[int] = ()
 ) -> dict[str, Any]:
     """As for an order, it never waits, and acknowledges nothing."""
+    if request.passed_on is not None:
+        return _answer_held(node, request.passed_on, request.teller)
     facts, names = node.facts, {device: name for name, device in ids.items()}
     reports = {wires: wires.report(request.switch, bool(request.closed), version_now) for wires in node.fleet.maps}
     concerned = [device for device in node.ids.tolist() if (wires := node.following.map_of(device)) and reports[wires]]

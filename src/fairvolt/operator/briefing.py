@@ -1,10 +1,11 @@
-"""A new box may have no radio neighbor yet, so the office hands it the revocations and its zone's orders."""
+"""A new box may have no radio neighbor yet, so the office hands it the revocations, switch states and orders."""
 
 import json
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 
-from fairvolt.control.facts.fact import Fact
+from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.orders.bounds import why_out_of_range
 from fairvolt.control.orders.order import is_swept, order_in
 from fairvolt.host.api_server import BODY_LIMIT_BYTES
@@ -14,6 +15,7 @@ from fairvolt.operator.keeping_keys import KeyKeeper
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import in_parts
 from fairvolt.operator.zone_view import ZoneView
+from fairvolt.store.quorums import may_hide_copies
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import Zone
 
@@ -34,13 +36,43 @@ class Briefing:
         """
         keeper = self._keeper
         told, whys = keeper.tell_revocations(boxes), dict[Machine, str]()
-        for zone in self._folder.zones().values() if self._keys[0] else ():
-            if own := {keeper.machines[at] for at in zone.hosts}.intersection(boxes):
-                places = {
-                    box: at for at in zone.hosts if (box := keeper.machines[at]) in own or not keeper.is_revoked(box)
-                }
-                whys |= self._hand_orders(zone, places, own, new)
+        zones = {zone.number: zone for zone in self._folder.zones().values()} if self._keys[0] else {}
+        for home in zones.values():
+            if own := {keeper.machines[at] for at in home.hosts}.intersection(boxes):
+                places = self._places(home, own)
+                answers = self._hand_switches(places, own, new)
+                whys |= self._hand_orders(home, places, own, new)
+                for box, answer in answers.items():
+                    whys[box] = whys[box] or answer.get("reason", "")
+                    if (fed_by := zones.get(answer.get("zone", -1), home)) != home:
+                        theirs = self._places(fed_by, own) | {box: places[box]}
+                        whys[box] = self._hand_orders(fed_by, theirs, [box], {*new, box})[box] or whys[box]
         return {box: whys.get(box, "") if box in told else _UNSAVED.format("the revocations") for box in boxes}
+
+    def _places(self, zone: Zone, own: Collection[Machine]) -> dict[Machine, int]:
+        keeper = self._keeper
+        return {box: at for at in zone.hosts if (box := keeper.machines[at]) in own or not keeper.is_revoked(box)}
+
+    def _hand_switches(
+        self, places: Collection[Machine], boxes: Collection[Machine], new: Collection[Machine]
+    ) -> dict[Machine, Json]:
+        """For each, the `zone` that those states put it in, and a `reason` if it may lack one.
+
+        A box of 0.4.0 refuses the question. It can only tell its states by radio.
+        """
+        replies = self._keeper.ask_switches([*places], {"held": []})
+        held = sorted((fact, box.number) for box, reply in replies.items() for fact in _facts_in(reply))
+        posts = {fact.key: {"held": [fact.encode().hex()], "teller": teller} for fact, teller in held}.values()
+        silent = [box for box, reply in replies.items() if reply["status"] == "retry" and box not in new]
+        answers = dict[Machine, Json]()
+        for box in boxes:
+            said = [replies[box], *(self._keeper.ask_switches([box], post)[box] for post in posts)]
+            answers[box] = {"zone": said[-1].get("zone")}
+            if not all(each.get("saved") for each in said[1:]):
+                answers[box]["reason"] = _UNSAVED.format("the states of the switches")
+            elif may_hide_copies(len(silent)) and not self._without_silent:
+                answers[box]["reason"] = _PARTIAL.format("no answer about the switches")
+        return answers
 
     def _hand_orders(
         self, zone: Zone, places: Mapping[Machine, int], boxes: Collection[Machine], new: Collection[Machine]
@@ -76,6 +108,12 @@ class Briefing:
             if not any(state["saved"] for state in answer.get("devices", ())):
                 why = answer.get("reason") or _UNSAVED.format("its zone's orders")
         return why
+
+
+def _facts_in(reply: Json) -> list[Fact]:
+    with suppress(TypeError, ValueError):
+        return [fact for text in reply.get("held", ()) for fact in decoded(bytes.fromhex(text))]
+    return []
 
 
 def _may_be_posted(fact: Fact) -> bool:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from fairvolt.errors import InputError
 from fairvolt.host.access import offices_access
 from fairvolt.host.api_client import IS_VOID
-from fairvolt.host.api_messages import ORDERS_PATH
+from fairvolt.host.api_messages import ORDERS_PATH, SWITCHES_PATH
 from fairvolt.host.mesh_access import MeshAccess
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import FIRST_PERSON, Badge, Right, person
@@ -134,6 +134,9 @@ class KeyKeeper:
     def ask_orders(self, machines: list[Machine], message: Json) -> dict[Machine, Json]:
         """As operator-key, which may also hand on an order whose author has been revoked since."""
         return ask_keys(self._access, machines, lambda _: message, ORDERS_PATH)
+
+    def ask_switches(self, machines: list[Machine], message: Json) -> dict[Machine, Json]:
+        return ask_keys(self._access, machines, lambda _: message, SWITCHES_PATH)
 
     def _catch_up(self) -> None:
         before = self.revocations
