@@ -70,13 +70,14 @@ def test_only_a_launchers_processes_take_long_datagrams(is_launched):
         sender.send(1, Kind.FRAMES, 0, rows)
         while receiver.counts["received"] + receiver.counts["malformed"] < 2:
             arrived += receiver.receive(0.01)
-    assert [len(each.rows) for each in arrived] == [59_952, 12_048] * is_launched
+    assert [len(each.rows) for train in arrived for each in train.apart()] == [59_952, 12_048] * is_launched
 
 
 def test_a_forgery_in_a_train_costs_only_its_own_rows():
     a, b, c, d = Seal(KEY).close(SAMPLE._replace(rows=b"aabbccd"), 2)
-    assert opened(a + b + c + d, len(a)) == [SAMPLE._replace(rows=b"aabbccd", length=4)]
-    first, rest = SAMPLE._replace(rows=b"aa"), SAMPLE._replace(rows=b"ccd", serial=SAMPLE.serial + 2, length=2)
+    assert opened(a + b + c + d, len(a)) == [SAMPLE._replace(rows=b"aabbccd", length=4, room_bytes=2)]
+    first = SAMPLE._replace(rows=b"aa")
+    rest = SAMPLE._replace(rows=b"ccd", serial=SAMPLE.serial + 2, length=2, room_bytes=2)
     assert opened(a + b.replace(b"bb", b"xx") + c + d, len(a)) == ["forged", first, rest]
 
 
@@ -187,6 +188,25 @@ def test_a_recording_is_never_taken_again(pair, restarted):
     assert pair.talk() + pair.talk() == []
     assert pair.ends[1].counts["replayed"] > 0
     assert pair.ends[0].counts["unknown_key"] > 0  # it has no link to itself
+
+
+def test_a_repeated_datagram_does_not_cost_the_rest_of_its_train(pair, monkeypatch):
+    send, (sender, receiver) = port.Port.send, pair.ends
+    with monkeypatch.context() as network:
+        network.setattr(port.Port, "send", lambda self, sock, datagrams: send(self, sock, datagrams[:2]))
+        sender.send(1, Kind.FRAMES, 7, numbered(1000))
+    train = pair.tape[-9:]
+    rows = rows_of(receiver.receive(5), ROW)
+    sender._port.send(sender._peers[1].sock, train[1:])
+    assert rows[rows["b"] != -1].tolist() + pair.talk() == numbered(1000).tolist()
+
+
+def test_a_train_that_the_kernel_has_not_joined_is_judged_once(monkeypatch):
+    monkeypatch.setattr(port, "_kernel_splits_trains", lambda: False)
+    sender, receiver = Tapped(monkeypatch).ends
+    with closing(sender), closing(receiver):
+        sender.send(1, Kind.FRAMES, 7, numbered(1000))
+        assert [train.length for train in receiver.receive(5) if train.tick == 7] == [9]
 
 
 def test_rows_of_the_wrong_size_or_kind_are_dropped(pair):

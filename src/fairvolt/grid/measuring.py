@@ -33,7 +33,7 @@ class Readings(NamedTuple):
 
 
 def measurements(tick: int, readings: Readings, terminals: Terminals, in_force: Plates, connected: Array) -> Array:
-    measured = np.empty(len(connected), MEASUREMENT)
+    measured = np.zeros(len(connected), MEASUREMENT)  # its padding crosses the wire too
     own = terminals.ids, terminals.held, terminals.committed.epoch, terminals.curve, terminals.takes_curve
     _fill(measured, tick, readings, *own, terminals.restraints, terminals.orders_digest, in_force, connected)
     return measured

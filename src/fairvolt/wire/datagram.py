@@ -20,6 +20,7 @@ KEY_BYTES = 32
 MAC_BYTES = 16
 _HEADER = struct.Struct("<BBHHQII")
 _SERIAL = struct.Struct("<Q")
+HEADER_BYTES = _HEADER.size  # which all datagrams of a train share
 _ROWS_START = _HEADER.size + _SERIAL.size
 ROOM_BYTES, ROOM_BYTES_ON_LOOPBACK = MOST_BYTES - _ROWS_START - MAC_BYTES, 59_954
 
@@ -47,6 +48,9 @@ class Kind(IntEnum):
     MEASUREMENTS = 24  # these two are renumbered whenever their rows change, or an older process could misread them
     ANSWERS = 25
     FRAME_DELTAS = 26  # in place of FRAMES, to a host whose greeting asks for them
+    MEASUREMENT_CHANGES = 27  # in place of rows that need several datagrams: see `tables`. Renumber these with theirs
+    ANSWER_CHANGES = 28
+    RECEIPT = 29  # for those two
     PACKED_FRAME = 30  # between agents
     RELAYED = 31  # likewise: see `relay`
     INTRODUCTION = 40  # the only kind without a MAC: see `seals`
@@ -64,6 +68,12 @@ class Datagram(NamedTuple):
     serial: int  # rises by one with each datagram to this receiver; an OFFER or DISPLACED repeats the one it answers
     rows: bytes = b""
     length: int = 1  # of the train
+    room_bytes: int = 0  # of rows in each datagram of a train, but its last
+
+    def apart(self) -> Iterator["Datagram"]:
+        for at in range(self.length):
+            rows = self.rows[at * self.room_bytes : (at + 1) * self.room_bytes or None]
+            yield self._replace(serial=self.serial + at, rows=rows, length=1, room_bytes=0)
 
 
 class Refused(Exception):
@@ -134,6 +144,5 @@ def _train(header: bytes, next_serial: int, parts: Sequence[bytes | memoryview])
     version, kind, sender, receiver, ticket, tick, total_rows = _HEADER.unpack(header)
     if version != WIRE_VERSION:
         return Refused("other_version")
-    return Datagram(
-        kind, sender, receiver, ticket, tick, total_rows, next_serial - len(parts), b"".join(parts), len(parts)
-    )
+    serial, room_bytes = next_serial - len(parts), len(parts[0]) * (len(parts) > 1)
+    return Datagram(kind, sender, receiver, ticket, tick, total_rows, serial, b"".join(parts), len(parts), room_bytes)

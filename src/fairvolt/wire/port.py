@@ -8,6 +8,7 @@ import struct
 import sys
 
 from fairvolt.wire.addresses import LOOPBACK, Address, family, for_socket, from_socket, listening
+from fairvolt.wire.datagram import HEADER_BYTES
 
 _BUFFER_BYTES = 4 << 20
 _KERNEL_BYTES_PER_DATAGRAM = 904  # beside its own
@@ -15,6 +16,7 @@ _SHARE_PORT = socket.SO_REUSEADDR if sys.platform == "linux" else socket.SO_REUS
 _UDP_SEGMENT, _UDP_GRO = 103, 104  # Linux's options to split a buffer into datagrams, and to join them again
 _LONGEST_TRAIN, _TRAIN_BYTES = 46, 65_000
 _NO_TRAINS_HERE = (errno.EIO, errno.EINVAL, errno.EMSGSIZE)
+_READ_BYTES = 1 << 16  # the most that one call gives
 _NOTE_BYTES = socket.CMSG_SPACE(4)
 
 
@@ -25,6 +27,7 @@ class Port:
             probe.bind(for_socket(address))
             self.address = from_socket(probe.getsockname())
         self._trains = _kernel_splits_trains()
+        self._buffer = memoryview(bytearray(2 * _READ_BYTES))
 
     def new_socket(self) -> socket.socket:
         sock = socket.socket(family(self.address), socket.SOCK_DGRAM)
@@ -72,11 +75,30 @@ class Port:
                 self._trains = False
         return sent
 
+    def read(self, sock: socket.socket, most_reads: int) -> tuple[list[tuple[bytes, int, Address]], bool]:
+        """Trains, each with the length of all its datagrams but the last, and its source. And whether more may wait.
 
-def read(sock: socket.socket) -> tuple[bytes, int, Address]:
-    """One or more datagrams, the length of each but the last, and where they came from."""
-    data, notes, _, source = sock.recvmsg(1 << 16, _NOTE_BYTES)
-    return data, int.from_bytes(notes[0][2], sys.byteorder) if notes else len(data), from_socket(source)
+        Where the kernel has not joined a train, this does, since a train is checked far more quickly than its parts.
+        """
+        buffer, trains, end, has_more = self._buffer, list[list](), 0, True
+        like, each_bytes = None, 0
+        for _ in range(most_reads):
+            try:
+                length, notes, _, source = sock.recvmsg_into([buffer[end:]], _NOTE_BYTES)
+            except OSError:  # nothing more to read, or word that a peer's port is closed
+                has_more = False
+                break
+            start, end = end, end + length
+            marks = buffer[start : min(start + HEADER_BYTES, end)].tobytes(), source
+            own_bytes = int.from_bytes(notes[0][2], sys.byteorder) if notes else length
+            if marks == like and (own_bytes == each_bytes or (length < each_bytes and not notes)):
+                trains[-1][1] = end
+            else:
+                trains.append([start, end, each_bytes := own_bytes, source])
+            like = marks if length and length % each_bytes == 0 else None
+            if end > _READ_BYTES:
+                break
+        return [(buffer[at:to].tobytes(), each, from_socket(source)) for at, to, each, source in trains], has_more
 
 
 def datagrams_held(sock: socket.socket, each_bytes: int) -> int:
