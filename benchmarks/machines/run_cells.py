@@ -2,6 +2,7 @@
 
 `prepare` once, and copy its folder to each machine. Then `run` on all of them at once, `digest.py` on each, and
 `table.py` on the digests. `join` only writes WORK/cluster, as the operator's machine needs for `operate.py`.
+With --spread, a tick's traffic crosses the network. Then `spread.py` takes the place of those two.
 
 python benchmarks/machines/run_cells.py prepare noon:750000 CLUSTER --hosts 100 --grids 20 --kill-a-tenth
 python benchmarks/machines/run_cells.py run CLUSTER WORK --machines a b c --index 0
@@ -49,6 +50,9 @@ def join(asked):
     cells, count = ClusterFolder(asked.cluster).cells(), len(asked.machines)
     places = {("host", host): cell % count for host, cell in enumerate(cells.of_hosts)}
     places |= {("grid", grid): (cell + asked.apart) % count for grid, cell in enumerate(cells.of_grids)}
+    if asked.spread:
+        grids = len(cells.of_grids)
+        places = {(role, n): n if role == "grid" else grids + n % (count - grids) for role, n in places}
     if not (own := asked.work / "cluster").exists():
         subprocess.run(["mkdir", "-p", asked.work / "logs"], check=True)
         subprocess.run(["cp", "-a", asked.cluster, own], check=True)
@@ -108,11 +112,12 @@ class Machine:
                 self.start(role, index)
 
     def is_running(self):
-        return any(role == "grid" and process.poll() is None for (role, _), process in self.processes.items())
+        grids = [process for (role, _), process in self.processes.items() if role == "grid"]
+        return any(process.poll() is None for process in grids or self.processes.values())
 
 
 def run(asked):
-    """Until its grid processes have ended. It carries out the scenario's kills, and may be started again."""
+    """Until its grid processes have ended, or its hosts if it has none. It carries out the scenario's kills, and may be started again."""
     own, machine, origin_s, sampled_s = join(asked), Machine(asked), None, 0.0
     events = tomllib.loads((asked.cluster / "scenario/scenario.toml").read_text()).get("event", ())
     kills = [event for event in events if event["kind"] == "kill"]
@@ -153,6 +158,7 @@ if __name__ == "__main__":
         command.add_argument("--index", type=int, help="of this machine among those")
         command.add_argument("--port", type=int, default=7400, help="the first of one for each process")
         command.add_argument("--apart", action="store_true", help="a cell's grid processes go on the next machine")
+        command.add_argument("--spread", action="store_true", help="a machine for each grid process, then the hosts'")
         command.set_defaults(main=main)
     command.add_argument("--traces", type=Path, default=Path("/dev/shm/traces"), help="a new folder, best in memory")
     command.add_argument("--data", type=Path, help="default: WORK/data")
