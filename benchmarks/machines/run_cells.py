@@ -117,7 +117,7 @@ class Machine:
 
 
 def run(asked):
-    """Until its grid processes have ended, or its hosts if it has none. It carries out the scenario's kills, and may be started again."""
+    """Until its grid processes, or else its hosts, have ended. It does the scenario's kills, and can run again."""
     own, machine, origin_s, sampled_s = join(asked), Machine(asked), None, 0.0
     events = tomllib.loads((asked.cluster / "scenario/scenario.toml").read_text()).get("event", ())
     kills = [event for event in events if event["kind"] == "kill"]
