@@ -30,7 +30,7 @@ def recorded_resume(zone, names, clock_s):
         has_agents=False,
         roster=Roster(),
         tell=lambda *_, **__: reply | {"devices": devices},
-        record_order=lambda event, _: events.append(event),
+        record_order=lambda messages, _: events.extend(messages),
     )
     ids = {name: id_ for id_, name in enumerate(names)}
     give_by_hand(client, Giving({"order": "resume", "zone": zone, "ends": ["crew"]}, Zone(0, ids, [0]), KEY), 60)

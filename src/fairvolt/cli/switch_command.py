@@ -30,7 +30,7 @@ def main(args: argparse.Namespace) -> int:
             answer = give(client, telling, lambda: time.monotonic() > deadline_s)
     if answer["status"] == "acknowledged" and "tick" in (witness := client.status(answer["witnesses"][0])):
         event = {"at_s": witness["tick"] / TICKS_PER_S, "kind": "told", "switch": args.switch, "state": state}
-        client.record_order(event, telling.hosts)
+        client.record_order([event], telling.hosts)
     texts = {
         "acknowledged": f"acknowledged: controllers take {args.switch} to be {state}",
         "retry": f"not acknowledged: {answer.get('reason')}. Try again",

@@ -7,12 +7,12 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, NamedTuple
 from urllib.parse import unquote
 
 from fairvolt.control.facts.fact import NO_ZONE
-from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS
 from fairvolt.control.registry.records import Request
 from fairvolt.host.admission import Admission
 from fairvolt.host.api_messages import (
@@ -20,6 +20,7 @@ from fairvolt.host.api_messages import (
     ORDERS_PATH,
     REQUESTS_PATH,
     SWITCHES_PATH,
+    WAIT_S,
     list_field,
     name_field,
     parse_request,
@@ -31,13 +32,10 @@ from fairvolt.host.order_authors import home_zone
 from fairvolt.host.order_desk import NewsRequest, OrderRequest, answer_news, parse_orders, parse_zones
 from fairvolt.host.switch_desk import SwitchRequest, parse_switch
 from fairvolt.keys.keyring import Keyring
-from fairvolt.units import TICK_S
 from fairvolt.wire.addresses import url
 
 if TYPE_CHECKING:
     from fairvolt.host.hosted_node import HostedNode
-
-WAIT_S = REQUEST_TIMEOUT_TICKS * TICK_S + 1
 
 _QUEUE_LIMIT = 256
 _LISTINGS_LIMIT = 8  # of each kind, for those who only read
@@ -134,6 +132,14 @@ class HostApi:
         assert self._node
         return self._node.take_orders(request, self._names)
 
+    def _take_listed_orders(self, told: Json, request: OrderRequest) -> Json:
+        """A cell may have a thousand hosts. A caller that knows of a focus is told them once in each list."""
+        answer = self._take_orders(request)
+        if request.focus and "cell" in answer:
+            is_told, told["cell"] = answer["cell"] == told.get("cell"), answer["cell"]
+            answer |= {"cell": None} if is_told else {}
+        return answer
+
     def _named_status(self, device: tuple[str, int]) -> Json:
         assert self._node
         return {"device": device[0], **self._node.status(device[1])}
@@ -183,7 +189,8 @@ class HostApi:
             return self._list("devices", Rank.READING, self._named_status, [*self._names.copy().items()])
         if message is not None and path == ORDERS_PATH and "zones" in message:
             requests = parse_zones(message)
-            return self._list("zones", min(map(_rank_of, requests), default=Rank.READING), self._take_orders, requests)
+            rank = min(map(_rank_of, requests), default=Rank.READING)
+            return self._list("zones", rank, partial(self._take_listed_orders, {}), requests)
         if message is not None and path == ORDERS_PATH:
             return self._ask_zone(parse_orders(message))
         if message is not None and path == DEVICES_PATH:
@@ -255,7 +262,10 @@ class HostApi:
 
 
 def _rank_of(request: OrderRequest) -> Rank:
-    return Rank.PAUSE if request.has_pause else Rank.ORDER if request.is_giving else Rank.READING
+    """Anybody who may change something can claim to be drafting. So a signed order goes first."""
+    if request.facts:
+        return Rank.PAUSE if request.has_pause else Rank.ORDER
+    return Rank.DRAFTING if request.is_giving else Rank.READING
 
 
 def _reply(name: str, result: Json) -> Reply:

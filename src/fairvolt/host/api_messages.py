@@ -4,9 +4,19 @@ import math
 from collections.abc import Mapping
 from typing import Any, get_args
 
-from fairvolt.control.registry.records import EARLIEST_VERSION, LATEST_VERSION, SCALE_LIMIT, Answer, Kind, Request
+from fairvolt.control.registry.records import (
+    EARLIEST_VERSION,
+    LATEST_VERSION,
+    REQUEST_TIMEOUT_TICKS,
+    SCALE_LIMIT,
+    Answer,
+    Kind,
+    Request,
+)
 from fairvolt.errors import InputError
+from fairvolt.units import TICK_S
 
+WAIT_S = REQUEST_TIMEOUT_TICKS * TICK_S + 1  # then a machine answers "try again"
 ID_LIMIT = 128
 NAME_LIMIT = 64  # of a device that is installed while the cluster runs
 REQUESTS_PATH = "/v1/requests"
@@ -18,6 +28,8 @@ MESH_PATH, FIGURES_PATH, MESH_METRICS_PATH = "/v1/mesh", "/v1/mesh/figures", "/v
 ORDERS_PATH = "/v1/orders"
 SWITCHES_PATH = "/v1/switches"
 INSTALL_PATH = "/v1/installations"
+
+FOCUS_FIELDS = "about", "ahead"  # of a message about orders. Earlier releases refuse them
 
 _FIELDS = {"id", "device", "kind", "scale", "kva", "reseed", "seen_version"}
 
@@ -76,6 +88,12 @@ def parse_request(message: Mapping[str, Any], device: int) -> Request:
         raise InputError("`reseed` must be true or false")
     seen_version = seen_version_field(message)
     return Request(text_field(message, "id", ID_LIMIT), device, message["kind"], scale, kva, reseed, seen_version)
+
+
+def without_focus(message: dict[str, Any]) -> dict[str, Any]:
+    if "zones" in message:
+        return {"zones": [*map(without_focus, message["zones"])]}
+    return {key: value for key, value in message.items() if key not in FOCUS_FIELDS}
 
 
 def answer_message(answer: Answer) -> dict[str, Any]:

@@ -15,7 +15,8 @@ _GATHERING_S = 0.25  # so that a long answer leaves in few parts
 class Rank(IntEnum):
     PAUSE = 0
     ORDER = 1
-    READING = 2
+    DRAFTING = 2  # the question that comes before an order is signed
+    READING = 3
 
 
 class Work:
@@ -33,7 +34,7 @@ class Work:
 
     def do(self, spare_s: float) -> None:
         """A step cannot be cut short, so later ticks pay for one that overruns. Orders never pay for a reader's."""
-        left_s = self._do(spare_s - self._orders_debt_s, Rank.PAUSE, Rank.ORDER)
+        left_s = self._do(spare_s - self._orders_debt_s, Rank.PAUSE, Rank.ORDER, Rank.DRAFTING)
         self._orders_debt_s = _debt_s(left_s)
         self._readers_debt_s = _debt_s(self._do(max(left_s, 0) - self._readers_debt_s, Rank.READING))
 

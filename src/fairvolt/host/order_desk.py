@@ -1,21 +1,27 @@
 """Takes signed orders from an operator, and says which of this host's controllers hold them."""
 
-from collections.abc import Mapping, Sequence
-from functools import lru_cache
+from collections.abc import Iterable, Mapping, Sequence
+from functools import lru_cache, partial
 from itertools import product
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from fairvolt.control.facts.as_items import Kept
-from fairvolt.control.facts.fact import Fact, decoded
-from fairvolt.control.node import Node
+from fairvolt.control.facts.fact import Fact, FactKind, decoded
+from fairvolt.control.orders.focus import Focus, chosen, life_of
 from fairvolt.control.orders.order import OrderKind, needs_signature, order_in
 from fairvolt.errors import InputError
-from fairvolt.host.api_messages import list_field, name_field, refuse_unknown_fields
+from fairvolt.host.api_messages import FOCUS_FIELDS, list_field, name_field, refuse_unknown_fields
 from fairvolt.host.order_checks import ENDED as ENDED
 from fairvolt.host.order_checks import TAKEN as TAKEN
 from fairvolt.host.order_checks import as_first_given, why_not_taken, why_too_far_ahead
 from fairvolt.host.order_states import OrderStates
 from fairvolt.host.store_votes import votes
+from fairvolt.units import TICK_S
+
+if TYPE_CHECKING:  # the operator's commands import this too, and would wait for the compiler
+    from fairvolt.control.node import Node
+
+_OBEYED = [kind.name.lower() for kind in OrderKind]
 
 
 class OrderRequest(NamedTuple):
@@ -25,6 +31,7 @@ class OrderRequest(NamedTuple):
     is_brief: bool = False  # controllers whose states are alike share one, which names the others
     is_giving: bool = False  # it has a list of `signed` orders, even if that is empty as yet
     is_passed_on: bool = False  # from machines that hold them, by the holder of operator-key
+    focus: Focus | None = None  # without one, all of the zone's orders are told
 
     @property
     def has_pause(self) -> bool:
@@ -39,13 +46,13 @@ def is_pause(fact: Fact) -> bool:
     return (order := order_in(fact)) is not None and order.kind == OrderKind.PAUSE and not order.ended
 
 
-def answer_news(node: Node) -> dict[str, Any]:
+def answer_news(node: "Node") -> dict[str, Any]:
     recent = set().union(*(store.recent_orders() for store in node.keeping.stores.values()))
     return {"status": "heard", "signed": sorted(fact.encode().hex() for fact in recent)}
 
 
 def parse_orders(message: Mapping[str, Any]) -> OrderRequest:
-    refuse_unknown_fields(message, {"zone", "signed", "device", "passed_on"})
+    refuse_unknown_fields(message, {"zone", "signed", "device", "passed_on", *FOCUS_FIELDS})
     if type(zone := message.get("zone")) is not int or not 0 <= zone < 2**16:
         raise InputError("`zone` must be the number of a zone, as in zones.json")
     try:
@@ -53,7 +60,10 @@ def parse_orders(message: Mapping[str, Any]) -> OrderRequest:
     except (TypeError, ValueError):
         raise InputError("`signed` must be a list of signed orders, in hexadecimal") from None
     via = name_field(message) if "device" in message else None
-    return OrderRequest(zone, facts, via, is_giving="signed" in message, is_passed_on="passed_on" in message)
+    if not (isinstance(ids := message.get("about", []), list) and all(type(each) is int for each in ids)):
+        raise InputError("`about` must be a list of orders' ids, as numbers")
+    focus = Focus(frozenset(ids), bool(message.get("ahead"))) if "about" in message else None
+    return OrderRequest(zone, facts, via, False, "signed" in message, "passed_on" in message, focus)
 
 
 def parse_zones(message: Mapping[str, Any]) -> list[OrderRequest]:
@@ -62,14 +72,14 @@ def parse_zones(message: Mapping[str, Any]) -> list[OrderRequest]:
     return [parse_orders(each)._replace(is_brief=True) for each in list_field(message, "zones", dict)]
 
 
-@lru_cache(maxsize=4096)  # each host of a cell tells the same, in every round
+@lru_cache(maxsize=2**15)  # each host of a cell tells the same, in every round
 def fact_from_text(text: str) -> Fact:
     (fact,) = filter(needs_signature, decoded(bytes.fromhex(text)))
     return fact
 
 
 def answer_orders(
-    node: Node, tick: int, request: OrderRequest, names: Mapping[int, str], states: OrderStates, hosts: Sequence[int]
+    node: "Node", tick: int, request: OrderRequest, names: Mapping[int, str], states: OrderStates, hosts: Sequence[int]
 ) -> dict[str, Any]:
     """For a box, or for those `hosts`. It never waits, and acknowledges nothing: the operator counts the disks."""
     facts, orders, zone = node.facts, node.orders, request.zone
@@ -77,7 +87,8 @@ def answer_orders(
     running = node.ids[rows[node.running[rows]]].tolist()
     if len(rows) and not orders.public_key:
         return {"status": "refused", "reason": "it has no operator's key yet: see `fairvolt allow-orders --help`"}
-    held, now_s = _held(node, hosts, zone, running), orders.clock_s(tick)
+    now_s = orders.clock_s(tick)
+    held, left_out = _in_focus(node, hosts, request, running, now_s)
     if reason := _why_refused(node, request, held, now_s, is_concerned=bool(len(rows))):
         return {"status": "refused", "reason": reason}
     dated = () if request.is_passed_on else request.facts
@@ -85,6 +96,7 @@ def answer_orders(
         # A box's own clock may be the wrong one. It then hears the limit from a neighbor.
         return {"status": "refused" if node.keeping.stores else "retry", "reason": reason}
     request = request._replace(facts=as_first_given(request.facts, held))
+    is_news = not {*held}.issuperset(request.facts)
     told = running if request.via is None else [device for device in running if names[device] == request.via]
     if request.via is None and node.keeping.stores:
         _file(node, hosts, request)
@@ -95,13 +107,15 @@ def answer_orders(
         if not node.has_frames:  # only frames show who has missed one
             _file(node, hosts, request._replace(via=None))
     answer = {"status": "heard", "clock_s": now_s, **votes(node, hosts, request.facts)}
-    answer["devices"] = states.of(rows, flags, request.facts, request.is_brief)
-    answer["signed"] = [fact.encode().hex() for fact in _held(node, hosts, zone, running)]
+    answer["devices"] = states.of(rows, flags, request.facts, request.is_brief, request.focus)
+    if is_news:
+        held, left_out = _in_focus(node, hosts, request, running, now_s)
+    answer["signed"] = [fact.encode().hex() for fact in held]
     answer |= {"leaps": sorted(leaps)} if (leaps := orders.leaps.of(zone)) else {}
-    return answer | {"obeys": [kind.name.lower() for kind in OrderKind], "reads_bylines": True}
+    return answer | left_out | {"obeys": _OBEYED, "reads_bylines": True}
 
 
-def answer_from_stores(node: Node, tick: int, request: OrderRequest, hosts: Sequence[int]) -> dict[str, Any]:
+def answer_from_stores(node: "Node", tick: int, request: OrderRequest, hosts: Sequence[int]) -> dict[str, Any]:
     """A host with no measurements knows nothing of its controllers, but its cell's quorums may need its disk."""
     if not node.keeping.stores:
         return {}
@@ -113,21 +127,45 @@ def answer_from_stores(node: Node, tick: int, request: OrderRequest, hosts: Sequ
     return votes(node, hosts, request.facts) | {"signed": signed, "last_clock_s": last_s}
 
 
-def _held(node: Node, hosts: Sequence[int], zone: int, running: Sequence[int]) -> list[Fact]:
+def _held(node: "Node", hosts: Sequence[int], zone: int, running: Sequence[int]) -> list[Fact]:
     if not (stores := node.keeping.stores):
         return [*filter(needs_signature, node.facts.held_among(running, zone))]
-    return [
-        *{fact.key: fact for fact in sorted({each for host in hosts for each in stores[host].orders_of(zone)})}.values()
-    ]
+    return _latest(each for host in hosts for each in stores[host].orders_of(zone))
 
 
-def _file(node: Node, hosts: Sequence[int], request: OrderRequest) -> None:
+def _in_focus(
+    node: "Node", hosts: Sequence[int], request: OrderRequest, running: Sequence[int], now_s: float
+) -> tuple[list[Fact], dict[str, int]]:
+    """The orders to tell, and how many of each sort are left out."""
+    zone, stores = request.zone, node.keeping.stores
+    if not request.focus:
+        return _held(node, hosts, zone, running), {}
+    leapt_s = sum(leap.ticks for leap in node.orders.leaps.of(zone)) * TICK_S
+    choose = partial(chosen, focus=request.focus, given=request.facts, now_s=now_s, leapt_s=leapt_s)
+    if stores:
+        choices = [choose(stores[host].lives_in(zone)) for host in hosts]
+        own = zip(hosts, choices, strict=True)
+        told = _latest(fact for host, choice in own for fact in stores[host].orders_at(zone, choice.told))
+    else:
+        held = _held(node, hosts, zone, running)
+        choices = [choose({fact.subject: life_of(fact) for fact in held if fact.kind == FactKind.ORDER})]
+        subjects = {*choices[0].told}
+        told = [fact for fact in held if fact.kind != FactKind.ORDER or fact.subject in subjects]
+    most = {sort: max((getattr(each, sort) for each in choices), default=0) for sort in ("spent", "ahead")}
+    return told, {sort: count for sort, count in most.items() if count}
+
+
+def _latest(facts: Iterable[Fact]) -> list[Fact]:
+    return [*{fact.key: fact for fact in sorted({*facts})}.values()]
+
+
+def _file(node: "Node", hosts: Sequence[int], request: OrderRequest) -> None:
     """Each store hands the orders to its own controllers, so they take no airtime."""
     for fact, host in product(filter(node.orders.admits, request.facts), hosts):
         node.keeping.stores[host].file(Kept(fact, is_for_radio=False))
 
 
-def _why_refused(node: Node, request: OrderRequest, held: Sequence[Fact], now_s: float, is_concerned: bool) -> str:
+def _why_refused(node: "Node", request: OrderRequest, held: Sequence[Fact], now_s: float, is_concerned: bool) -> str:
     if is_concerned and not all(map(node.orders.admits, request.facts)):
         return "the order is not signed with this cluster's operator-key, or by a person who may give it"
     return why_not_taken(request.facts, held, now_s)

@@ -1,14 +1,17 @@
 """How a zone's controllers stand with its orders, as an operator is told."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from fairvolt.control.facts.fact import Fact
-from fairvolt.control.node import Node
-from fairvolt.control.orders.order import member_named
+from fairvolt.control.orders.focus import Focus
+from fairvolt.control.orders.order import OrderKind, member_named
 from fairvolt.units import STEPPER, Array
+
+if TYPE_CHECKING:
+    from fairvolt.control.node import Node
 
 _FLAGS = "in_zone", "regulates", "has_left", "running", "may_hold_curve", "ramping_down", "winding_down"
 _BITS = 1 << np.arange(len(_FLAGS))
@@ -17,7 +20,7 @@ _BITS = 1 << np.arange(len(_FLAGS))
 class OrderStates:
     """It holds until the node's next step. An order to every zone asks about hundreds of zones, which share it."""
 
-    def __init__(self, node: Node, names: Mapping[int, str], may_hold_curve: Array) -> None:
+    def __init__(self, node: "Node", names: Mapping[int, str], may_hold_curve: Array) -> None:
         self._node, self._names, settings = node, names, node.fleet.settings
         self._zones, self._homes = settings["zone"].copy(), node.following.commissioned.settings["zone"].copy()
         self._steppers = np.flatnonzero(settings["kind"] == STEPPER)
@@ -36,8 +39,14 @@ class OrderStates:
         flags = [in_zone[rows], regulates[rows], has_left[rows], node.running[rows], *self._motion[:, rows]]
         return rows, _BITS @ flags
 
-    def of(self, rows: Array, flags: Array, given: Sequence[Fact], is_brief: bool) -> list[dict[str, Any]]:
-        """If it `is_brief`, controllers whose states are alike share one, which names the others."""
+    def of(
+        self, rows: Array, flags: Array, given: Sequence[Fact], is_brief: bool, focus: Focus | None = None
+    ) -> list[dict[str, Any]]:
+        """If it `is_brief`, controllers whose states are alike share one, which names the others.
+
+        Under a `focus`, it lists only the limits that are meant.
+        """
+        meant = focus.ids_with(given) if focus else None
         node, names, members = self._node, self._names, {*map(member_named, given)}
         hosts, stores = node.placement.hosts[rows].tolist(), node.keeping.stores
         unsynced = {host for host in stores.keys() & hosts if not all(map(stores[host].has_synced, given))}
@@ -51,7 +60,11 @@ class OrderStates:
             is_saved = host not in unsynced and all(node.facts.is_saved(device, fact) for fact in given)
             state = {"device": names[device], "id": device, "host": host, "saved": is_saved}
             state["in_doubt"] = node.orders.is_in_doubt(device)
-            state["in_force"] = [f"{order.id:08x}" for order in node.orders.listed(device)]
+            state["in_force"] = [
+                f"{order.id:08x}"
+                for order in node.orders.listed(device)
+                if meant is None or order.id in meant or order.kind != OrderKind.LIMIT
+            ]
             state |= {name: bool(own >> bit & 1) for bit, name in enumerate(_FLAGS)}
             states.append(state | {"alike": [names[each] for each in others]} if others else state)
         return states

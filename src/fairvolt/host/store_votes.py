@@ -1,13 +1,15 @@
 """What a host says of its store to a writer that counts a quorum, with `store.acknowledgment`."""
 
 from collections.abc import Collection, Iterable
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from fairvolt.control.facts.fact import Fact
-from fairvolt.control.node import Node
+
+if TYPE_CHECKING:
+    from fairvolt.control.node import Node
 
 
-def votes(node: Node, hosts: Collection[int], facts: Iterable[Fact]) -> dict[str, Any]:
+def votes(node: "Node", hosts: Collection[int], facts: Iterable[Fact]) -> dict[str, Any]:
     """For each of those hosts, whether it has synced all these facts. A box has no store."""
     if not node.keeping.stores:
         return {}

@@ -54,7 +54,7 @@ def verbs_needed(signed: Fact) -> tuple[str, ...]:
     return (verb_of(order.kind), *[RESUME] * order.ended) if order else (ALL,)
 
 
-@lru_cache(maxsize=4096)
+@lru_cache(maxsize=2**15)  # each round of an order to every zone brings the same
 def is_authorized(fact: Fact, authority: bytes) -> bool:
     """Whether that operator's key allows it.
 

@@ -7,16 +7,15 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import suppress
 from functools import cache
 from http import HTTPStatus
-from itertools import chain
+from itertools import chain, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 from urllib.parse import quote
 
 from fairvolt.errors import InputError
 from fairvolt.host.access import persons_access
-from fairvolt.host.api import WAIT_S
 from fairvolt.host.api_client import call, call_about
-from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
+from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH, WAIT_S, without_focus
 from fairvolt.host.directory import Directory, Found, NotKnownYet, Unclear, look_up
 from fairvolt.host.mesh_access import MeshAccess
 from fairvolt.keys.machine import Machine
@@ -250,16 +249,24 @@ class Client:
         began_s, brief_s = time.monotonic(), _ORDER_WAIT_S + zones * _ZONE_WAIT_S
         wait_s = min(math.inf if address in self._slow else max(brief_s, deadline_s - began_s), WAIT_S + 1)
         code, answer = call(address, self._access, path, message, wait_s)
+        if code == HTTPStatus.BAD_REQUEST and (plain := without_focus(message)) != message:
+            code, answer = call(address, self._access, path, plain, wait_s)
         self._note(address, code, answer, waited_s=min(took_s := time.monotonic() - began_s, wait_s))
         (self._slow.add if code == HTTPStatus.OK and took_s > brief_s / 2 else self._slow.discard)(address)
         return self._understood(code, answer, may_have_changed=is_drafted)
 
-    def record_order(self, event: Json, hosts: Iterable[int]) -> bool:
-        """Whether the grid processes of these hosts' cells have it, and process 0, into whose record the others' go."""
+    def record_order(self, messages: Sequence[Json], hosts: Iterable[int]) -> bool:
+        """Whether the grid processes of these hosts' cells have all. So must process 0, which joins their records."""
+
+        def has_noted(grid: tuple[str, int]) -> bool:
+            codes = (call(grid, self._access, ORDERS_PATH, each, _ORDER_WAIT_S)[0] for each in messages)
+            answered = [*takewhile(bool, codes)]  # a silent one is waited for once
+            return answered == [HTTPStatus.OK] * len(messages)
+
         concerned = {0}.union(*(cell.grids for cell in self._cells.around(hosts)))
         grids = [address for grid, address in enumerate(self._addresses.grids) if grid in concerned]
-        codes = [call(grid, self._access, ORDERS_PATH, event, _ORDER_WAIT_S)[0] for grid in grids]
-        return all(code == HTTPStatus.OK for code in codes)
+        with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+            return all([*pool.map(has_noted, grids)])
 
     def call_host(self, name: str, path: str, message: Json | None = None) -> Json:
         """The host that has this device."""

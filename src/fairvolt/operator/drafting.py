@@ -6,6 +6,7 @@ from typing import Any
 
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.bounds import why_out_of_range
+from fairvolt.control.orders.focus import KEPT_S as KEPT_S
 from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, Sweep, order_in, orders_in, packed, sweep_of
 from fairvolt.control.orders.superseding import MOST_AHEAD_S, precedence, superseded
 from fairvolt.host.order_desk import ENDED, TAKEN
@@ -16,7 +17,6 @@ from fairvolt.operator.zone_view import ZoneView
 from fairvolt.scenario.order_events import MOST_RESUMED, order_id
 from fairvolt.units import TICKS_PER_S
 
-KEPT_S = 7 * 86_400  # what has ended is swept after this, by when any order has spread
 MOST_STANDING = 400  # in one zone, so that a sweep can name them
 _ROOM_FOR_PAUSES = 20
 _LAST_DATE_S = 2**32 - 1
@@ -87,6 +87,7 @@ class Draft:
         kept = frozenset(id_ for order in old if order.stands(clock.now_for(order) - KEPT_S) for id_ in order.ids)
         sweep = Sweep(self._zone.number, int(clock.now_s) - KEPT_S, kept)
         sweeps = len(kept) <= MOST_STANDING and self._may(ALL) and any(map(sweep.voids, old))
+        sweeps &= not self._view.left_out("ahead")  # a machine whose clock is behind may have left out an old one
         return [*facts, sweep.fact()] if sweeps else facts
 
     def _given_s(self) -> int:
@@ -134,7 +135,7 @@ class Draft:
     def _require_room(self, new: Order) -> None:
         """A limit makes room by those that it replaces."""
         replaced = superseded([new, *(order for order in self._known if order.kind == new.kind == OrderKind.LIMIT)])
-        standing = len({order.id for order in self._standing() if order not in replaced})
+        standing = len({order.id for order in self._standing() if order not in replaced}) + self._view.left_out("ahead")
         if standing >= (most := MOST_STANDING - _ROOM_FOR_PAUSES * (new.kind != OrderKind.PAUSE)):
             rest = f", and room for {_ROOM_FOR_PAUSES} pauses" * (most < MOST_STANDING)
             raise Refused(f"the zone has {standing} orders in force, which is the limit{rest}")

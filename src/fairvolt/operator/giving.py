@@ -1,9 +1,8 @@
 """One order on its way to a zone: what to send to its hosts next, and what their replies add up to. It does no I/O."""
 
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import accumulate
-from operator import itemgetter
+from collections.abc import Iterable, Mapping, Sequence, Set
+from itertools import accumulate, compress
 from typing import Any
 
 from fairvolt.control.facts.fact import Fact, FactKind, Key
@@ -14,6 +13,7 @@ from fairvolt.control.orders.order import (
     OrderKind,
     is_an_end,
     limits_in,
+    order_in,
     orders_in,
     sweep_of,
 )
@@ -30,11 +30,12 @@ from fairvolt.operator.log import Json
 from fairvolt.operator.roster import Roster
 from fairvolt.operator.zone_clock import ZoneClock, clock_of
 from fairvolt.operator.zone_view import Standing, ZoneView, listed_ids
-from fairvolt.scenario.order_events import MOST_RESUMED
+from fairvolt.scenario.order_events import MOST_RESUMED, order_id
 from fairvolt.store.quorums import may_hide_copies
 from fairvolt.wire.zones import Zone
 
 _ROOM_FOR_ORDERS = BODY_LIMIT_BYTES - 500  # in one request, beside the name of a device
+_READING = {"status": "retry", "reason": "the zone's other orders are being read"}
 _NOBODY = "no controller of the zone answers"
 SUPERSEDED = "a later limit has taken its place"
 _OBEYED_BY_0_3 = ("pause", "band", "reserve", "opt_out")
@@ -67,6 +68,7 @@ class Giving:
         self.clock = ZoneClock(0.0, 0.0)  # by the last round
         self.is_elsewhere = False  # the zone has none of the orders that a resume names
         self.answer: Json = {"status": "retry", "reason": _NOBODY}
+        self._is_focused = not isinstance(signer, bytes)  # machines leave out the orders that it does not need
         self._signed: list[str] = []
         self._unsent: list[str] = []  # they wait until those before them are acknowledged
         self._machines = 0  # that may have part of the zone; a silent one of another zone is not asked again
@@ -88,12 +90,23 @@ class Giving:
     @property
     def message(self) -> Json:
         via = {"device": self.fields["via"]} if "via" in self.fields else {}
-        return {"zone": self.zone.number, "signed": self._signed, **via}
+        return {"zone": self.zone.number, "signed": self._signed, **via, **self._focus}
+
+    @property
+    def _focus(self) -> Json:
+        if not self._is_focused:
+            return {}
+        if self._signed:
+            return {"about": [order.id for order in self.orders if order.kind == OrderKind.LIMIT]}
+        names = self.fields["ends"] if "ends" in self.fields else [self.fields["id"]]
+        return {"about": [*map(order_id, names)]} | ({"ahead": True} if self.fields["order"] == "limit" else {})
 
     def take(self, replies: Sequence[Json], wall_clock_s: float | None = None) -> None:
         """Of one round. Agents go by the operator's wall clock, and hosts by their grid's."""
-        replies = [_too_old(reply) if self._is_too_old(reply) else reply for reply in replies]
+        kinds = {order.kind.name.lower() for order in self.orders if not order.is_crc_keyed} or {self.fields["order"]}
+        replies = [_too_old(reply) if self._is_too_old(reply, kinds) else reply for reply in replies]
         self._view = view = ZoneView(self.zone, replies)
+        has_asked_to_draft, is_abridged = not self._signed, view.left_out("spent") or view.left_out("ahead")
         self.votes.take(replies, self.zone.hosts)
         self._machines = max(self._machines, sum(reply.get("devices") != [] for reply in replies))
         self.clock = clock_of(view, wall_clock_s, self.now_s)
@@ -101,17 +114,19 @@ class Giving:
             if view.refusal and not view.running:
                 raise Refused(view.refusal)
             if self._is_superseded() and self._has_twin():
-                self.orders, self._signed = [], []
+                self.orders, self._signed, self._unsent = [], [], []
             if self._is_superseded():
                 if self.answer["status"] != "acknowledged":
                     raise Refused(SUPERSEDED)
                 self.answer = self.answer | {"not_yet": []}
                 return
             if self.orders and self._is_swept():
-                self.orders, self._signed = [], []
+                self.orders, self._signed, self._unsent = [], [], []
             if self.orders:
                 self._require_unbeaten()
                 self.answer = self._counted() | ({"problem": view.objection} if view.objection else {})
+            elif is_abridged and not has_asked_to_draft:
+                self.answer = _READING
             elif view.timed or (self.needs_no_word and (view.has_stores or any(UNASKED in each for each in replies))):
                 self._unsent = [self._sign(fact).encode().hex() for fact in self._drafted(wall_clock_s)]
             elif view.replies and view.why_partial:
@@ -123,6 +138,9 @@ class Giving:
                 self.votes.begin_again()
                 self.answer = {"status": "retry", "reason": "it is on its way"}
         except Refused as reason:
+            if is_abridged and not self.orders:  # one machine may show an order whose end the others have left out
+                self._is_focused, self.answer = False, _READING
+                return
             is_open = isinstance(reason, NotFound) and view.may_hide_orders
             self.answer = {"status": "retry" if is_open else "refused", "reason": str(reason)}
             self.is_elsewhere = isinstance(reason, NoneFound) and not is_open
@@ -164,14 +182,13 @@ class Giving:
     def _may(self, *verbs: str) -> bool:
         return isinstance(self._signer, bytes) or self._signer.scope.may(*verbs)
 
-    def _is_too_old(self, reply: Json) -> bool:
+    def _is_too_old(self, reply: Json, kinds: set[str]) -> bool:
         """0.3.0 does not say what it obeys. 0.2.0, which tells of no doubts, obeys no order that is signed today."""
         if not reply.get("devices"):  # 0.3.0 takes a byline for a wrong signature
-            has_byline = any(parts_of(fact_from_text(text)).byline for text in self._signed[:1])
-            return reply.get("reason") == _UNSIGNED_TO_0_3 and has_byline
+            bylines = (parts_of(fact_from_text(text)).byline for text in self._signed[:1])
+            return reply.get("reason") == _UNSIGNED_TO_0_3 and any(bylines)
         if isinstance(self._signer, Signer) and self._signer.badge and not reply.get("reads_bylines"):
             return True
-        kinds = {order.kind.name.lower() for order in self.orders if not order.is_crc_keyed} or {self.fields["order"]}
         return not kinds <= {"resume", *reply.get("obeys", _OBEYED_BY_0_3 * ("in_doubt" in reply["devices"][0]))}
 
     def _is_swept(self) -> bool:
@@ -194,9 +211,9 @@ class Giving:
     def _require_unbeaten(self) -> None:
         """Those that answered first may have missed an earlier use of its id."""
         own = self.orders[0]
-        for held in () if own.ended else orders_in(self._held):
-            if held.fact().key == own.fact().key and (held.ended or held[:4] != own[:4]):
-                raise Refused(ENDED if held[:4] == own[:4] else TAKEN)
+        held = None if own.ended or not (fact := self._held.get(own.fact().key)) else order_in(fact)
+        if held and (held.ended or held[:4] != own[:4]) and held in orders_in(self._held):
+            raise Refused(ENDED if held[:4] == own[:4] else TAKEN)
 
     def _drafted(self, wall_clock_s: float | None) -> list[Fact]:
         draft, clock = Draft(self.fields, self._view, self.clock, self._may), self.clock
@@ -233,33 +250,43 @@ class Giving:
 
     def _counted(self) -> Json:
         told, replies = self._view.states, self._view.replies
-        states = {name: each for each in told for name in _names_in(each)}
-        unheard = {name: id_ for name, id_ in self.zone.ids.items() if name not in states}
-        is_bound = {name for name, id_ in unheard.items() if self._binds(id_, {"in_zone": True})}
-        is_bound |= _named_where(told, lambda each: self._binds(each["id"], each))
-        bound = [name for name in self.zone.ids | states if name in is_bound]
-        running = _named_where(told, itemgetter("running"))
-        has_it = _named_where(told, lambda each: each["running"] and self._has_it(each))
+        live, binding = [each for each in told if each["running"]], [self._binds(each["id"], each) for each in told]
+        running = named = _named_by(live)
+        if len(live) < len(told):
+            named = _named_by(told)
+        is_bound = named if all(binding) else _named_by(compress(told, binding))
+        if unheard := self.zone.ids.keys() - named:
+            is_bound = is_bound | {name for name in unheard if self._binds(self.zone.ids[name], {"in_zone": True})}
+        bound = [*filter(is_bound.__contains__, self.zone.ids)]
+        if len(bound) < len(is_bound):  # some were installed, or switched into the zone
+            others = (name for each in told for name in _names_in(each) if name not in self.zone.ids)
+            bound += dict.fromkeys(filter(is_bound.__contains__, others))
+        having = [each for each, own in zip(told, binding, strict=True) if each["running"] and self._has_it(each, own)]
+        has_it = running if len(having) == len(live) else _named_by(having)
+
+        def among(names: Set[str]) -> list[str]:
+            return [*filter(names.__contains__, bound)] if names else []
 
         def flagged(key: str) -> list[str]:
-            names = _named_where(told, lambda each: each["running"] and each.get(key))
-            return [name for name in bound if name in names] if names else []
+            return among(_named_by(each for each in live if each.get(key)))
 
         answer: Json = {
             **counted_with_stores(told, self.zone.hosts, self.votes, "via" in self.fields),
             "orders": [
                 order.described() | {"until_s": order.until_s} | self.clock.described(order) for order in self.orders
             ],
-            "in_force": [name for name in bound if name in has_it],
-            "not_yet": [name for name in bound if name in running and name not in has_it],
-            "no_answer": [name for name in bound if name not in running],
+            "in_force": among(has_it),
+            "not_yet": among(running - has_it),
+            "no_answer": among(is_bound - running),
             "silent_machines": self._machines - sum(bool(reply.get("devices")) for reply in replies),
         }
-        refusing = {machine for machine, own in self._view.standings.items() if own == Standing.REFUSING}
-        if answer["no_answer"] and (unreached := self.roster.unreached(answer["no_answer"], running, refusing)):
-            answer["unreached"] = unreached
+        if answer["no_answer"]:
+            refusing = {machine for machine, own in self._view.standings.items() if own == Standing.REFUSING}
+            if unreached := self.roster.unreached(answer["no_answer"], running, refusing):
+                answer["unreached"] = unreached
         if self.fields["order"] in ("pause", "opt_out"):
-            answer["may_hold_curve"] = [name for name in bound if name not in has_it or states[name]["may_hold_curve"]]
+            holding = _named_by(each for each in having if each["may_hold_curve"])
+            answer["may_hold_curve"] = among(is_bound - has_it | holding)
             answer |= {key: flagged(key) for key in ("ramping_down", "winding_down")}
         if self.fields["order"] == "limit":
             answer["cannot_limit"] = flagged("cannot_limit")
@@ -278,8 +305,7 @@ class Giving:
 
         return [*filter(binds, self.orders)]
 
-    def _has_it(self, state: Json) -> bool:
-        orders = self._binds(state["id"], state)
+    def _has_it(self, state: Json, orders: Iterable[Order]) -> bool:
         if state.get("in_doubt") and self.orders[0].ended:
             return False
         return state["saved"] and all(
@@ -298,8 +324,8 @@ def _names_in(state: Json) -> list[str]:
     return [state["device"], *state.get("alike", ())]
 
 
-def _named_where(states: Iterable[Json], holds: Callable[[Json], object]) -> set[str]:
-    return {name for state in states if holds(state) for name in _names_in(state)}
+def _named_by(states: Iterable[Json]) -> set[str]:
+    return set().union(*map(_names_in, states))
 
 
 def held_in(heard: Sequence[Json]) -> dict[Key, Fact]:

@@ -2,8 +2,10 @@
 
 import time
 from collections.abc import Callable, Mapping
+from http import HTTPStatus
 from typing import TYPE_CHECKING
 
+from fairvolt.host.api_messages import without_focus
 from fairvolt.host.mesh_access import Call, MeshAccess, Outcome
 from fairvolt.keys.machine import Machine
 from fairvolt.operator.counting import UNASKED
@@ -30,7 +32,7 @@ class MeshRounds:
         """`boxes` are by their places. An urgent one is drafted on the word of the first box that answers."""
         self._access, self._boxes, self._may_sample, self._understood = access, boxes, is_urgent, understood
         self._message: Json = {}
-        self._has_asked = False
+        self._has_asked, self._may_focus = False, True
         self._replies: dict[int, tuple[float, Json]] = {}  # to that message, by the box's place, with their times
 
     def replies(self, errand: "Errand") -> list[Json]:
@@ -63,9 +65,13 @@ class MeshRounds:
         def is_enough(outcome: Outcome) -> bool:
             return is_sample and any(state["running"] for state in outcome[1].get("devices", ()))
 
-        calls = [Call(self._boxes[at], errand.path, self._message) for at in asked]
+        message = self._message if self._may_focus else without_focus(self._message)
+        calls = [Call(self._boxes[at], errand.path, message) for at in asked]
         places = {self._boxes[at]: at for at in (*asked, *others)}
         outcomes = self._access.ask(calls, _WAIT_S, [self._boxes[at] for at in others if at not in asked], is_enough)
+        if any(code == HTTPStatus.BAD_REQUEST for code, _ in outcomes.values()) and message != without_focus(message):
+            self._may_focus = False  # it has met an earlier release
+            return self._ask(errand, asked, others, is_sample)
         may_have_changed, self._has_asked = errand.is_drafted and self._has_asked, True
         for box, (code, reply) in outcomes.items():
             if code or not self._reply(places[box]).get("devices"):

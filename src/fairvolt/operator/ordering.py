@@ -52,7 +52,7 @@ def _give_group(client: Client, givings: Sequence[Giving], timeout_s: float) -> 
             events = [
                 {"events": part} for part in in_parts(events, lambda each: len(json.dumps(each)), ORDERS_LIMIT_BYTES)
             ]
-        recorded.extend(client.record_order(each, hosts) for each in events)
+        recorded.append(not events or client.record_order(events, hosts))
 
     def before_they_leave(places: list[int]) -> None:
         if any("member" in givings[at].fields for at in places) and client.why_outdated:

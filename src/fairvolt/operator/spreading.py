@@ -161,11 +161,20 @@ def replies_of(
         together = {"zones": [messages[key] for key in keys]}
         whole = client.tell(host, path, together, len(keys), is_drafted, deadline_s) if keys[1:] else {}
         if "zones" in whole:
-            replies |= zip(keys, whole["zones"], strict=True)
+            replies |= zip(keys, _with_cells(whole["zones"]), strict=True)
         elif whole.get("status") == "retry":  # a silent host is waited for once
             return dict.fromkeys(messages, whole) | replies
         else:  # whatever it has against one must not hold up the rest
             replies |= {key: reply_of(client, path, messages[key], host, is_drafted, deadline_s) for key in keys}
+    return replies
+
+
+def _with_cells(replies: list[Json]) -> list[Json]:
+    """A `cell` of null is the one before it."""
+    cell = None
+    for reply in replies:
+        if "cell" in reply:
+            cell = reply["cell"] = reply["cell"] or cell
     return replies
 
 

@@ -6,7 +6,7 @@ A machine counts toward a whole view only if all that it said was used. journal/
 import statistics
 from collections.abc import Collection, Iterable, Sequence
 from enum import StrEnum
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.orders.order import Order
@@ -62,6 +62,10 @@ class ZoneView:
     @property
     def has_stores(self) -> bool:
         return any("stores" in reply for reply in self.replies)
+
+    def left_out(self, sort: str) -> int:
+        """The most orders that any machine has not told, since they are `spent` or `ahead`, and out of focus."""
+        return max((reply.get(sort, 0) for reply in self.replies), default=0)
 
     @cached_property
     def may_hide_orders(self) -> bool:
@@ -124,9 +128,10 @@ class ZoneView:
         return Standing.HEARD if states == [] or any(each["running"] for each in states or ()) else Standing.SILENT
 
 
-def listed_ids(order: Order) -> set[str]:
+@lru_cache(maxsize=2**15)
+def listed_ids(order: Order) -> frozenset[str]:
     """Under which a device's state may list it."""
-    return {f"{order.id:08x}", f"{order.id_on_0_4:08x}"}
+    return frozenset([f"{order.id:08x}", f"{order.id_on_0_4:08x}"])
 
 
 def _facts_among(texts: Collection[str], operator_keys: Iterable[bytes] | None) -> dict[str, Fact]:

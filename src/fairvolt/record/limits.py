@@ -21,6 +21,7 @@ UNNUMBERED = -1  # as an event: it has no lasting place in any list
 
 _LINGERS_S = 120.0  # in an inverter, or on a controller that has yet to hear of the next
 _LONGEST_S = 86_400.0  # for detail that no audit takes away
+_COMPARED_BYTES = 2 << 20
 
 Table = Mapping[str, Any]
 
@@ -30,11 +31,18 @@ def is_limit(table: Table) -> bool:
 
 
 def note_limits(out: Path, tables: Iterable[Table]) -> None:
-    """Each once, since grid processes may share the record."""
-    with rolling.locked(out):
-        text = _read(out / layout.LIMITS)
-        if new := [table for table in tables if json.dumps(table).encode() not in text]:
-            append_lines(out / layout.LIMITS, new)
+    note_once(out / layout.LIMITS, tables)
+
+
+def note_once(path: Path, tables: Iterable[Table]) -> None:
+    """Grid processes may share the record, and are told at the same time. So only the latest lines are compared."""
+    with rolling.locked(path.parent):
+        noted = set[bytes]()
+        with suppress(FileNotFoundError), path.open("rb") as file:
+            file.seek(max(path.stat().st_size - _COMPARED_BYTES, 0))
+            noted.update(file.read().splitlines())
+        if new := [table for table in tables if json.dumps(table).encode() not in noted]:
+            append_lines(path, new)
 
 
 def forget_old_limits(out: Path, tick: int) -> None:

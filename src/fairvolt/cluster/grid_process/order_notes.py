@@ -1,22 +1,18 @@
 """An order that is given by hand becomes an event of the record, which is how every audit learns of it."""
 
-import json
-import threading
 from collections.abc import Callable, Sequence
 from http import HTTPStatus
 from pathlib import Path
 
 from fairvolt.errors import InputError
-from fairvolt.files import append_lines, sync
+from fairvolt.files import sync
 from fairvolt.host.api_messages import list_field
 from fairvolt.host.api_server import Json, Reply, retry
 from fairvolt.record import layout
-from fairvolt.record.limits import is_limit, note_limits
+from fairvolt.record.limits import is_limit, note_limits, note_once
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S
-
-_APPENDING = threading.Lock()
 
 
 def answer_about_orders(out: Path, scenario: Scenario, tick: Callable[[], int], message: Json) -> Reply:
@@ -34,13 +30,10 @@ def note_orders(out: Path, scenario: Scenario, tables: Sequence[Json]) -> Reply:
             raise InputError("only an order or a switch's state that was given by hand is noted here")
     path = out / layout.EVENTS
     try:
-        with _APPENDING:
-            if limits := [*filter(is_limit, tables)]:
-                note_limits(out, limits)
-            others = [table for table in tables if not is_limit(table)]
-            noted = set(path.read_bytes().splitlines()) if others and path.exists() else set()  # it may be shared
-            if news := [table for table in others if json.dumps(table).encode() not in noted]:
-                append_lines(path, news)
+        if limits := [*filter(is_limit, tables)]:
+            note_limits(out, limits)
+        if others := [table for table in tables if not is_limit(table)]:
+            note_once(path, others)
         # The order outlasts a power cut. An audit that lacked it would call that a breach, so it is synced.
         sync(*[out / layout.LIMITS] * bool(limits), *[path] * bool(others), out)
     except OSError as error:

@@ -6,7 +6,8 @@ from collections.abc import Callable, Mapping
 from functools import lru_cache
 from typing import NamedTuple
 
-from fairvolt.control.facts.fact import FIRST_ON_DISK, NEVER_PASSED_ON, NO_ZONE, Fact
+from fairvolt.control.facts.fact import FIRST_ON_DISK, NEVER_PASSED_ON, NO_ZONE, Fact, FactKind
+from fairvolt.control.orders.focus import Life, life_of
 from fairvolt.control.orders.order import needs_signature
 from fairvolt.control.orders.voiding import Voiding
 from fairvolt.control.registry.records import Entry
@@ -33,6 +34,7 @@ class FactMeaning:
     def __init__(self, admits: Callable[[Fact], bool]) -> None:
         self._admits = admits
         self._voiding = defaultdict[int, Voiding](Voiding)  # by shelf
+        self.lives = defaultdict[int, dict[int, Life]](dict)  # of the table's orders, by shelf and subject
 
     def admits(self, item: Item) -> bool:
         return (kept := kept_in(item)) is not None and self._admits(kept.fact)
@@ -47,8 +49,11 @@ class FactMeaning:
         voiding = self._voiding[item.key.shelf]
         void = voiding.voided_by(kept.fact, (each.fact for each in map(kept_in, shelf.values()) if each))
         voiding.add(kept.fact)
+        if kept.fact.kind == FactKind.ORDER:
+            self.lives[item.key.shelf][kept.fact.subject] = life_of(kept.fact)
         for old in void:
             voiding.remove(old)
+            del self.lives[item.key.shelf][old.subject]
         return [*map(key_of, void)]
 
 

@@ -1,7 +1,7 @@
 """A host keeps the facts of its whole cell in its replica of the store. journal/decisions/store.md"""
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 
 from fairvolt.control.facts.as_items import (
     FactMeaning,
@@ -17,6 +17,7 @@ from fairvolt.control.facts.as_items import (
 from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, FactKind, is_fact, stored_fact
 from fairvolt.control.facts.host_letters import Binders, pages
 from fairvolt.control.facts.statements import STATED, Notary, Statement, statement_in
+from fairvolt.control.orders.focus import Life
 from fairvolt.control.orders.order import member_named, needs_signature
 from fairvolt.control.registry.records import Entry
 from fairvolt.control.registry.transport import HostMail, MessageType
@@ -41,6 +42,7 @@ class HostStore:
         }
         self.replica = Replica(host, cell, boot, meaning, (item for item in found if item not in self._unsigned))
         self._host, self._notary, self._steps = host, notary, 0
+        self._lives = meaning.lives
         self._wires: set[Key] = set()
         self._opt_outs: dict[int, set[Key]] = defaultdict(set)  # by member
         self._news: list[Fact] = []
@@ -97,6 +99,15 @@ class HostStore:
 
     def orders_of(self, zone: int) -> list[Fact]:
         return [*filter(needs_signature, self.on_shelf(zone))]
+
+    def lives_in(self, zone: int) -> Mapping[int, Life]:
+        """Of that zone's orders, by subject."""
+        return self._lives.get(zone, {})
+
+    def orders_at(self, zone: int, subjects: Iterable[int]) -> list[Fact]:
+        """With the zone's sweep."""
+        keys = (Key(zone, FactKind.ORDER.value, subject) for subject in subjects)
+        return self._facts_at([Key(zone, FactKind.ORDER_SWEEP.value, zone), *keys])
 
     def stated(self, kind: int, subject: int) -> Statement | None:
         """By this host."""

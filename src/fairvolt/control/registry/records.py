@@ -22,6 +22,7 @@ EPOCHS_AT_ONCE = 100  # a block. A grid process that may have forgotten somethin
 LATEST_VERSION = 2**32 - 1
 EARLIEST_VERSION = 1  # as a `seen_version`: the first attempt may have come before every change
 REMEMBERED_REQUESTS = 64  # hashes in a record, one or two for each request; see `history` for the earlier ones
+REQUEST_TIMEOUT_TICKS = 30  # then a request is answered "try again"
 PAGES_LIMIT = 512
 SCALE_LIMIT = 1000.0  # of one request
 MOST_SCALE = 20.0  # of the installed rating
