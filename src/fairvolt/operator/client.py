@@ -22,7 +22,6 @@ from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations
 from fairvolt.operator.log import Json
 from fairvolt.operator.mesh_rounds import MeshRounds
-from fairvolt.operator.mesh_standing import mesh_figures
 from fairvolt.operator.outdated import OUTDATED, why_list_is_outdated, why_outdated
 from fairvolt.operator.patience import Patience
 from fairvolt.operator.roster import Roster
@@ -78,6 +77,8 @@ class Client:
         """As `why_outdated`. Over a mesh only the entry boxes' answers show that, so it counts who is there."""
         if (reason := self.why_outdated) or not (self._absent and isinstance(self._access, MeshAccess)):
             return reason
+        from fairvolt.operator.mesh_standing import mesh_figures  # it loads the compiler, which no order may wait for
+
         return why_list_is_outdated(self._cluster, self._access, mesh_figures(self._access, may_wait=True).boxes)
 
     @property

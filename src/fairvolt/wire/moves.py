@@ -4,13 +4,16 @@ import zipfile
 import zlib
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import numpy as np
 
-from fairvolt.control.registry.placement import Placement
 from fairvolt.errors import InputError
 from fairvolt.units import Array
 from fairvolt.wire.cells import Cells
+
+if TYPE_CHECKING:
+    from fairvolt.control.registry.placement import Placement
 
 
 @dataclass(frozen=True)
@@ -35,7 +38,7 @@ class Moves:
             return set()
         return self.former_holders((self.after == host) | self.backed_up_on(host)) - {host}
 
-    def _in_cell_of(self, host: int, ring: Placement) -> Placement:
+    def _in_cell_of(self, host: int, ring: "Placement") -> "Placement":
         cell = self.cells.of_host(host).hosts if self.cells else ()
         return replace(ring, cell=tuple(other for other in cell if other < ring.count))
 
@@ -51,6 +54,8 @@ class Moves:
             raise InputError(f"{path}: cannot be read ({error}); copy the cluster's folder again") from error
 
 
-def ring_of(host: Array) -> Placement:
+def ring_of(host: Array) -> "Placement":
     """Of the hosts that have any device."""
+    from fairvolt.control.registry.placement import Placement  # it loads the compiler, and no command needs that
+
     return Placement.ring(count := int(host.max()) + 1, np.setdiff1d(np.arange(count), host).tolist())

@@ -4,8 +4,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.control.mesh.airtime import CROWDED_S
-from fairvolt.control.settings import USUAL_FRAME_BYTES
 from fairvolt.units import TICK_S
 
 _RADIO_BYTES, _LINK_BYTES = 40, 30  # added to each packet
@@ -22,6 +20,9 @@ class Pace(NamedTuple):
     @classmethod
     def of(cls, own: np.void, radios_heard: int) -> "Pace":
         """From a controller's settings, which may be for many more boxes than are installed."""
+        from fairvolt.control.mesh.airtime import CROWDED_S  # these load the compiler, and the office needs none
+        from fairvolt.control.settings import USUAL_FRAME_BYTES
+
         surveyed = max(int(own["radios_in_range"]), 1)
         radios, frame_s = min(radios_heard + 1, surveyed), float(own["round_s"]) / surveyed
         is_backbone = bool(own["beacon"] or own["thinness"] or radios * frame_s <= CROWDED_S)
