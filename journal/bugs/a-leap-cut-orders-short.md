@@ -15,6 +15,7 @@ A host sees ticks advance by more than its own clock does. It files the leap in 
 
 **A leap that nobody saw.** With the cell's hosts down as the link healed, a pause of 120 s lost 43 s on real processes. A grid process now keeps its own beat until most of its hosts have answered for 3 s, and have answered the last tick.
 The first version counted answers by the second. Hosts that died within that second still passed for witnesses, and the pause lost as much.
+A host also noted a leap only for the zones of its own controllers, so a zone whose hosts were down lost it. It now does so for every zone of its store that has an order with time to come.
 A host could also compare ticks with its wall clock across a restart. That was not built: one host that boots with a wrong clock would prolong a whole cell's orders by its time down.
 
 **Left open.** A grid process that restarts together with all of its hosts takes the others' beat at once, and cannot tell a leap from its time down. An order that was given before the site went down is prolonged too, as under a single grid process, whose time stands still. An export limit that was given by hand is not given again in the record.

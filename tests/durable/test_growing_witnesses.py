@@ -80,6 +80,24 @@ def test_an_image_from_when_it_had_no_witness_does_not_undo_a_derating(monkeypat
     assert_mended(scale == 0.5, scale)
 
 
+@pytest.mark.parametrize("lone_starts", [1, 5])
+def test_but_the_derating_is_back_once_it_hears_any_that_has_it(lone_starts, monkeypatch):
+    street = begun_with([])
+    image = copy_of(street.disks[0], 0)
+    start_on(street, [1, 2, 3, 4])
+    street.run_until(lambda: street.is_as_acknowledged(0), 60)
+    street.ask(0, "capacity", scale=0.5)
+    street.run(2)
+    monkeypatch.setattr(street, "_see_record", lambda box: None)
+    unlink(street, 1, 2, 3, 4)
+    for disk in (image, *["kept"] * (lone_starts - 1)):
+        start_on(street, [], disk)
+        street.run_until(lambda: "version" in street.status(0), 60)
+    unlink(street)
+    start_on(street, [2])
+    street.run_until(lambda: street.is_as_acknowledged(0), 60)
+
+
 @pytest.mark.parametrize("disk", ["kept", "lost"])
 def test_beside_a_dead_witness_it_goes_on_with_those_that_it_had(disk):
     street = begun_with([1, 2, 3, 4], neighbors=5)

@@ -8,7 +8,7 @@ from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
-from orders.test_new_tables import HOST_OF_3, TABLES, Running
+from orders.test_new_tables import FIRST_ZONE, HOST_OF_3, TABLES, Running
 from rigs.runs.ordered_zones import crash, order
 
 from fairvolt.cluster.grid_process.leap_guard import LeapGuard
@@ -86,6 +86,18 @@ def test_a_pause_that_is_given_before_a_late_skip_lasts_its_time(faults):
     assert running.idle == [0, 1, 2, 3]
     running.wait(2)
     assert running.idle == []
+
+
+def test_so_does_one_of_a_zone_whose_controllers_are_all_down_meanwhile():
+    running = Running(with_events(TABLES, [crash(6.5, [*FIRST_ZONE.ids], 45)]))
+    assert running.give("pause", id="crew", for_s=50)["status"] == "acknowledged"
+    running.wait(1)
+    running.core.orders.timed_zones = set  # as on the hosts of other zones
+    step = running.node.step
+    running.node.step = lambda tick, clock_s, measured: step(tick, clock_s - 40, measured)
+    running._run.grid.skip_to(470)
+    running.wait(20)
+    assert running.idle == [0, 1, 2, 3]
 
 
 def test_but_time_that_has_really_passed_counts():

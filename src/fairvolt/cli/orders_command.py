@@ -30,6 +30,8 @@ def main(args: argparse.Namespace) -> int:
         print(json.dumps(order) if args.json else harmless(f"{order['zone']}: {describe_order(order)}{late}"))
     if not (shown or unsure or args.json):
         print("No orders." if args.history else "No order is in force.")
+    if args.history and any(order["order"] == "limit" for order in shown):
+        print("Export limits that a later one has replaced are only in the machines' logs.", file=sys.stderr)
     for zone, why in unsure.items():
         print(harmless(f"{zone}: may have more, since too few of its machines answer: {why}"), file=sys.stderr)
     return code_of_whole(client.why_outdated, EXIT_CODES["retry"] * bool(unsure))

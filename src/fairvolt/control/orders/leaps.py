@@ -10,9 +10,10 @@ from collections.abc import Iterable
 from functools import lru_cache
 from typing import TYPE_CHECKING, NamedTuple
 
+from fairvolt.control.facts.as_items import kept_in
 from fairvolt.control.facts.fact import FactKind
 from fairvolt.control.facts.statements import Statement
-from fairvolt.control.orders.order import Order
+from fairvolt.control.orders.order import Order, order_in
 from fairvolt.units import TICK_S, TICKS_PER_S
 
 if TYPE_CHECKING:  # it would load Numba into every operator's command
@@ -64,6 +65,15 @@ class Leaps:
 
     def ticks_since(self, order: Order) -> int:
         return ticks_since(order, self.of(order.zone))
+
+    def zones_awaiting(self, store: "HostStore", tick: int) -> set[int]:
+        """The zones with an order that begins or ends after that tick. Their own hosts may all be down."""
+        orders = (order_in(kept.fact) for kept in map(kept_in, store.replica.table) if kept)
+        return {
+            order.zone
+            for order in orders
+            if order and max(order.until_s or 0, order.begins_s) * TICKS_PER_S + self.ticks_since(order) > tick
+        }
 
     def of(self, zone: int) -> frozenset[Leap]:
         return self._by_zone.get(zone, frozenset())

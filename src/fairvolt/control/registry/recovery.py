@@ -30,6 +30,9 @@ LONG_FREEZE_TICKS = 100  # after a shorter one, a neighbor's plain restart must 
 MOST_GENERATION = 200  # a version has 32 bits
 
 _EPOCHS_PER_GENERATION = 10_000
+# Skipped when a lone box takes its first witnesses. An image from before then may start so often while it hears nobody,
+# and its versions still rank below theirs. journal/bugs/a-lone-image-outranked-its-witnesses.md
+_LONE_EPOCHS = 500
 _BRIEFING_BEGINS_TICKS = 50  # or that neighbor is down, or lacks witnesses; it then cannot start without them either
 _BRIEFING_ENDS_TICKS = 300
 _SEARCH_TICKS = 100  # then the only holder has gone, and another majority will do
@@ -248,6 +251,9 @@ class Recovery:
         elif grows and not self._has_heard_all:
             self._needs_all_since = tick
             self.claim()
+        elif ids and listed and not listed.ids and self.epoch <= (lone := epoch_of(found.version) + _LONE_EPOCHS):
+            self._needs_all_since = tick
+            self.claim(above=lone)
         else:
             self._adopt(found, self.epoch * VERSIONS_PER_EPOCH + 1, WitnessList(ids, grows) if has_a_list else None)
 
