@@ -71,9 +71,12 @@ def test_a_name_that_both_cells_were_asked_for_changes_no_device_by_mistake(flee
     darken(fleet, 0)
     assert install(fleet, "barn", 1) == "barn@cell1"
     held_up(*halving(fleet, "barn"), by="barn@cell1")
+    fleet.start_missing()
+    darken(fleet, 1)
+    held_up(*halving(fleet, "barn"), by="barn@cell0")
 
     fleet.start_missing()
-    until(lambda: first in fleet.await_controllers())
+    until(lambda: {first, "barn@cell1"} <= fleet.await_controllers().keys())
     assert (unclear := settled(*halving(fleet, "barn"))).returncode == 1
     assert "'barn@cell0' or 'barn@cell1'" in unclear.stdout
     request = {"id": "direct", "device": "barn", "kind": "capacity", "scale": 0.5}

@@ -3,6 +3,9 @@
 import errno
 import itertools
 import shutil
+import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -62,6 +65,32 @@ def test_the_command_converts_every_fact_though_it_is_cut_short(commit, failing_
     for host, facts in enumerate(before):
         assert len(facts) > 5 and facts_in(rows := rows_on(folder, host)) == facts
         assert not any(map(is_for_store, filter(None, map(stored_fact, rows))))
+
+
+KILLED_AT_A_STATEMENT = """
+import itertools, os, signal, sys
+from fairvolt.cli import main
+from fairvolt.host import store_sqlite
+
+statements, commit = itertools.count(), store_sqlite._commit
+
+def commit_until_killed(connection, batch):
+    connection.set_trace_callback(lambda _: next(statements) < int(sys.argv[2]) or os.kill(os.getpid(), signal.SIGKILL))
+    commit(connection, batch)
+
+store_sqlite._commit = commit_until_killed
+main(["upgrade", sys.argv[1]])
+"""
+
+
+def test_and_though_it_is_killed_again_and_again_inside_its_writes(tmp_path):
+    folder = sample("fac9a0b8", tmp_path)
+    before = [{*filter(is_for_store, filter(None, map(stored_fact, rows_on(folder, host))))} for host in range(3)]
+    for statement in (1, 2, 4, 5, 4, 5):
+        killed = subprocess.run([sys.executable, "-c", KILLED_AT_A_STATEMENT, folder.path, str(statement)], check=False)
+        assert killed.returncode == -signal.SIGKILL
+    assert main(["upgrade", str(folder.path)]) == 0
+    assert [facts_in(rows_on(folder, host)) for host in range(3)] == before
 
 
 @pytest.mark.parametrize("commit", ["fac9a0b8", "0fb4a545"])

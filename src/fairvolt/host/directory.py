@@ -1,6 +1,6 @@
 """Which host has a device. Only the grid processes know all that were installed, so only they can deny a name."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from http import HTTPStatus
@@ -50,6 +50,10 @@ class Directory:
         """By name, as far as known."""
         self._contested |= self._names.tagged_among(hosts := self._table())
         return hosts
+
+    def note_tagged(self, names: Iterable[str]) -> None:
+        """Their cells may be down."""
+        self._contested |= self._names.tagged_among(names)
 
     def learn(self, hosts: Mapping[str, int]) -> None:
         self._contested |= self._names.tagged_among(hosts)

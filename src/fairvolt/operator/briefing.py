@@ -60,7 +60,9 @@ class Briefing:
 
         A box of 0.4.0 refuses the question. It can only tell its states by radio.
         """
-        replies = self._keeper.ask_switches([*places], {"held": []})
+        replies = self._keeper.ask_switches([*boxes], {"held": []})
+        if any("zone" in reply for reply in replies.values()):  # or they have no switches
+            replies |= self._keeper.ask_switches([box for box in places if box not in boxes], {"held": []})
         held = sorted((fact, box.number) for box, reply in replies.items() for fact in _facts_in(reply))
         posts = {fact.key: {"held": [fact.encode().hex()], "teller": teller} for fact, teller in held}.values()
         silent = [box for box, reply in replies.items() if reply["status"] == "retry" and box not in new]
@@ -68,7 +70,7 @@ class Briefing:
         for box in boxes:
             said = [replies[box], *(self._keeper.ask_switches([box], post)[box] for post in posts)]
             answers[box] = {"zone": said[-1].get("zone")}
-            if not all(each.get("saved") for each in said[1:]):
+            if said[0]["status"] == "retry" or not all(each.get("saved") for each in said[1:]):
                 answers[box]["reason"] = _UNSAVED.format("the states of the switches")
             elif may_hide_copies(len(silent)) and not self._without_silent:
                 answers[box]["reason"] = _PARTIAL.format("no answer about the switches")

@@ -25,6 +25,7 @@ from fairvolt.operator.mesh_rounds import MeshRounds
 from fairvolt.operator.outdated import OUTDATED, why_list_is_outdated, why_outdated
 from fairvolt.operator.patience import Patience
 from fairvolt.operator.roster import Roster
+from fairvolt.operator.tagged_names import note_tagged_names, tagged_names
 
 if TYPE_CHECKING:
     from fairvolt.wire.folder import ClusterFolder
@@ -64,6 +65,7 @@ class Client:
         written_ns, folder = self._cluster.placement_written_ns(), self._cluster.pinned()
         access = persons_access(folder, addresses := folder.addresses(), self._token_path)
         directory = Directory(folder.placement, addresses.grids, self._look_up, cells := folder.cells())
+        directory.note_tagged(tagged_names(folder.path))
         self._addresses, self._directory, self._absent = addresses, directory, folder.absent()
         self._host_of = {name: at for name, at in directory.hosts.items() if at not in self._absent}
         self._access, self._plan, self._written_ns, self._cells = access, folder.plan(), written_ns, cells
@@ -220,9 +222,12 @@ class Client:
             if not any(any(says_least(reply)) for reply in best):  # so a dark cell holds up nothing
                 break
         pool.shutdown(wait=False)
+        tagged = []
         for asked, (*_, answer) in zip(devices, best, strict=True):
             if answer["status"] == "installed":
                 self._directory.note_installed(asked["device"], Found(answer["device"], answer["host"]))
+                tagged += [answer["device"]] * (answer["device"] != asked["device"])
+        note_tagged_names(self._cluster.path, tagged)
         return [answer for *_, answer in best]
 
     def known_hosts(self, names: Sequence[str]) -> list[int | None]:
