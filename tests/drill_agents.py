@@ -82,10 +82,11 @@ class Street:
 
     def start(self, device, inherited=Inheritance()):  # noqa: B008
         state = ReplicatedState(device, self._clock)
-        driver = Driver(self.inverters[device], state, self._clock, lambda registers: self._see_write(box, registers))
+        settings, inverter = self._settings(device), self.inverters[device]
+        driver = Driver(inverter, settings, state, self._clock, lambda registers: self._see_write(box, registers))
         driver.nameplate = Rating(KVA, KW)
         nonce = self.random.getrandbits(32)
-        node = AgentNode(self._settings(device), Slam, self.disks[device], state, driver, inherited, nonce)
+        node = AgentNode(settings, Slam, self.disks[device], state, driver, inherited, nonce)
         if device in self.witnesses:
             node.registry.planned = frozenset(self.neighbors[device])
             node.registry.has_old_list = device in self.old_lists

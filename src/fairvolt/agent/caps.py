@@ -1,6 +1,6 @@
 """The settings that hold a derate with no command: a roof's `WMax` and `VAMax`, or a battery's rates of model 702."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from itertools import chain
 
 from fairvolt.agent.controls import Controls, NotKept
@@ -18,6 +18,7 @@ class Caps:
     def __init__(self, registers: Registers, inverter: Inverter, controls: Controls, ratings: Ratings) -> None:
         self._registers, self._inverter, self._controls, self._ratings = registers, inverter, controls, ratings
         self.are_rates = BATTERY_CONTROL in controls.points
+        self.recount_limit: Callable[[], None] = lambda: None  # set by whoever commands it
         self._pairs = (RATE_CAPS,) if self.are_rates else CAPS
 
     @property
@@ -71,13 +72,40 @@ class Caps:
         inverter, found = self._inverter, self._inverter.installed[point]
         if (before := inverter.stated[point]) == value:
             return
-        write_lasting(self._registers, self._controls, {point: found}, {point: value})
+        store = self._store_under_limit if point[1] == "WMax" else None
+        try:
+            write_lasting(self._registers, self._controls, {point: found}, {point: value}, store)
+        finally:
+            inverter.caps_in_writing = {}
         shown = self._shown(point)
         if not (shown and is_same_cap(shown, value)):
             if shown != before or value != found:
                 self._registers.store_slowly({point: before})
             raise NotKept(f"it does not keep what is written: {point[1]} reads {shown:g} after {value:g} was written")
         inverter.read_nameplate()
+
+    def _store_under_limit(self, step: Values) -> bool:
+        """A limit is a percentage of `WMax`, and no request writes both. The one that falls goes just before the other.
+
+        A percentage rises only once the lower `WMax` shows, since an inverter may ignore that write.
+        """
+        registers, inverter, ((point, value),) = self._registers, self._inverter, step.items()
+        if not self._controls.shows_own_limit():
+            return registers.store_slowly(step)
+        with registers.giving_way_to(None):
+            if rises := value > inverter.stated[point]:
+                inverter.caps_in_writing = {point[1]: value}
+                self.recount_limit()
+            try:
+                is_answered = registers.store_slowly(step)
+            except Refused:
+                inverter.caps_in_writing = {}
+                self.recount_limit()
+                raise
+            if is_answered and not rises and (shown := self._shown(point)) and is_same_cap(shown, value):
+                inverter.stated = inverter.stated | {point: shown}
+                self.recount_limit()
+        return is_answered
 
     def confirmed(self, lasting: Values) -> Values:
         """The entries of those whose write has shown, so that a later value is known for an installer's."""

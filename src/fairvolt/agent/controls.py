@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Collection, Mapping
 
 from fairvolt.agent.control_state import ControlState
-from fairvolt.agent.percentages import percentage
+from fairvolt.agent.percentages import percentage, wholes
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL, VARS_FIRST, Span
 from fairvolt.agent.registers import Fenced, InverterError, Refused, Values
 from fairvolt.logs import log
@@ -141,6 +141,28 @@ class Controls(ControlState):
         """This start's limit was in force at the last look, and is no higher."""
         limit = self._commanded.get(LIMIT_CONTROL, {})
         return all(limit.get(point, math.inf) <= most for point, most in self._values(LIMIT_CONTROL, kw, ()).items())
+
+    def commanded_kw(self) -> float:
+        """This start's limit, if that was in force at the last look."""
+        if not (limit := self._commanded.get(LIMIT_CONTROL)):
+            return math.inf
+        whole_w = max(wholes(self._found[LIMIT_CONTROL].control, self._inverter), default=math.inf)
+        return max(limit.values()) / 100 * whole_w / 1000
+
+    def shows_own_limit(self) -> bool:
+        """It looks, if this start may have one in force."""
+        return LIMIT_CONTROL in self._commanded and LIMIT_CONTROL in self.own(self.read())
+
+    def recount_limit(self, kw: float) -> Values:
+        """This start's limit as a percentage of a new whole, in one request. Returns what was written."""
+        values, last = self._values(LIMIT_CONTROL, kw, ()), self._commanded.get(LIMIT_CONTROL)
+        if not (last and values != last and self._was_read_lately):
+            return {}
+        self._commanded[LIMIT_CONTROL] = {}
+        self._store(values)
+        self._commanded[LIMIT_CONTROL] = values
+        self._left |= values
+        return values
 
     def restore(self, seen: Values) -> list[str]:
         """Returns what it would not take back. What another client has set since stays.

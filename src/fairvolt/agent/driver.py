@@ -62,6 +62,10 @@ _MAY_BE_POLLED = (
     "it gives vars only, since any poller would keep a dead box's command alive past its battery's floor; "
     "if nothing else can ever poll it, set `inverter.only_client`"
 )
+_HELD_LOW = (
+    "its `WMax` holds a lower limit than the one in force: "
+    "a higher one needs its witnesses, a spare write and, if it has an end, `inverter.no_export_limit`"
+)
 _NOT_BACK = "it has not taken all of its timers and modes back"
 _NO_CURVE_SHOWN = "it no longer shows its volt-var curve"
 _NOT_WRITTEN = 0, 0, 0.0
@@ -94,7 +98,7 @@ class Driver:
         self.only_settings_remain = False  # it refuses to be handed back, but shows no agent's command
         self.problem = self.refusal = self.why_no_spill = ""
         self.custody = Custody(state, settings.inverter.revert_s)
-        self.standby = Standby(state, settings.inverter.revert_s)
+        self.standby = Standby(state, settings)
         self.answer_wanted_s = -math.inf  # when an operator last asked for a change
         self.sees_twin = False  # another start commands the inverter, which this one has had or only watches
         self.failures = 0
@@ -114,6 +118,7 @@ class Driver:
         self._identity: Identity | None = None
         self._shown_timer_s = 0  # where the record does not tell the probe's
         self._written: Values = {}
+        self._limit_kw = UNUSED  # of that command
         self._alone, self._is_off_grid = True, False
         self._is_derated = False  # by the last record that it knew, since each new lease puts that in doubt
         self._rescan, self._putting_back = BackOff(), BackOff()
@@ -144,6 +149,10 @@ class Driver:
     def first_written(self) -> tuple[int, int, float]:
         """The lease and version of its last command, and since when such a one has been in force without a lapse."""
         return self._first_written if time.monotonic() < self._held_until_s else _NOT_WRITTEN
+
+    def keeps_to(self, share: float) -> bool:
+        """Whether a roof that it drives gives no more than an export limit of that share."""
+        return not self.why_no_spill or not 0 < share < 1 or self.standby.power_cap.holds(share)
 
     def ask_for_probe(self, alone: bool = True) -> None:
         with self._asking:
@@ -241,6 +250,7 @@ class Driver:
     def _discover(self) -> Unit:
         self._unit = None  # a scan that fails leaves it none of its models
         inverter, controls, *_ = self._unit = discover(self._settings, self.registers, self._memory)
+        self._unit.caps.recount_limit = partial(self._recount_limit, controls)
         self.nameplate = self._unit.ratings.nameplate
         may_spill = inverter.identity.is_vouched_by(self._settings.inverter.no_export_limit)
         self.why_no_spill = NO_SPILL * (LIMIT_CONTROL in controls.points and not may_spill)
@@ -323,7 +333,7 @@ class Driver:
                 is_ramping, stated = self.writing and self._values.scale > allowed.scale, unit.inverter.stated
                 self.standby.keep(unit, self.lease, self._is_off_grid, is_ramping)
             # A limit counts from `WMax`, so a new cap has just moved it too.
-            if self.writing and LIMIT_CONTROL in unit.controls.in_force and unit.inverter.stated != stated:
+            if self.writing and self._values.has_limit and unit.inverter.stated != stated:
                 self._poll_now(unit)
         except InverterError as error:
             if isinstance(error, Hushed) or not (self.writing and unit.ratings.is_derated(allowed.scale)):
@@ -334,6 +344,17 @@ class Driver:
         self.standby.refuses_controls = False
         self._putting_back.reset()
         return _NO_CURVE_SHOWN * self.standby.misses_curve(unit)
+
+    def _recount_limit(self, controls: Controls) -> None:
+        """Where a limit needs an edge, a value alone would hide from the next command that one is due."""
+        is_in_force = self._written and not self._unconfirmed and self._limit_kw != UNUSED
+        if is_in_force and self._wanted() and needs_edge(LIMIT_CONTROL) not in self._state.now.habits:
+            self._unconfirmed = True
+            try:
+                self._written |= controls.recount_limit(self._limit_kw)
+            finally:
+                self._note_command()
+            self._unconfirmed = False
 
     def _put_controls_back(self, controls: Controls) -> str:
         if self._state.may_write and self._putting_back.is_due and not self.writing:
@@ -370,7 +391,10 @@ class Driver:
             controls.note_left(seen)
         if allowed := self.allowed:
             unit.ratings.reserve_soc, self._is_derated = allowed.reserve_soc, allowed.scale < 1
-            self.standby.foresee(unit, allowed, self._is_off_grid)
+            self.standby.foresee(unit, allowed, self._is_off_grid, self.reading)
+            power_cap = self.standby.power_cap
+            self._values.stored_kw, self._values.hold_kw = power_cap.stored_kw, power_cap.hold_kw
+            self._values.limit_is_stored = power_cap.holds_limit
             if self.let_go_scale is not None and not allowed.idle:  # as after any lapse, it may have been replaced
                 self._lose_lease()
         objected = objections(unit.inverter, controls)
@@ -484,6 +508,7 @@ class Driver:
         self._values.forget(but=(enabled := controls.enabled(seen)))
         # A control that it begins to use ramps from the output, which may have moved since the last poll.
         needs_power = wanted.kw or wanted.scale < self._values.scale or self.limit_wanted < 1
+        needs_power = needs_power or self._values.hold_kw != UNUSED
         if any(needs_power or name == VAR_CONTROL for name in controls.points.keys() - enabled):
             reading = self._read(unit.inverter)
         # A write that got no answer may have landed only now.
@@ -534,13 +559,15 @@ class Driver:
             self._note_command()
             self._landed_s = self._commanded_s
         self._unconfirmed = self._must_lapse = False
+        self._limit_kw = commands.get(LIMIT_CONTROL, UNUSED)
         self._first_written = self.first_written
         self._held_until_s = self._written_s + self._settings.inverter.revert_s
         if self._first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
             self._first_written = self.lease, wanted.version, time.monotonic()
         problem = OTHER_METER_SIGN * doubts_vars or unit.ratings.oversized(wanted.scale) or self._values.problem
-        misses_limit = bool(self.why_no_spill) and 0 < self.limit_wanted < 1
-        return fault.text if fault else problem or NO_LIMIT * misses_limit or why_no_power * misses_power
+        is_held_low = self.standby.power_cap.is_stuck_low
+        problem = problem or NO_LIMIT * (not self.keeps_to(self.limit_wanted)) or _HELD_LOW * is_held_low
+        return fault.text if fault else problem or why_no_power * misses_power
 
     def _may_lapse(self, wanted: SetPoint, reading: Reading, unit: Unit) -> bool:
         is_clear = reading.p_kw < _CLEAR_OF_LIMIT * self._values.ordered_kw(wanted.scale)

@@ -101,6 +101,7 @@ class Inverter:
         self.stated: Values = {}  # the points of its nameplate, in W, var and VA, and its reserves in percent
         self.installed: Values = {}  # the same, with the installer's values in place of an agent's caps
         self.rising_caps: dict[str, float] = {}  # about to be written, so a percentage must count from them already
+        self.caps_in_writing: dict[str, float] = {}  # likewise, from their write until they show
         self.zeroed: set[Point] = set()  # settings of its output that it has stated, and that are now 0
         self._zeros: set[Point] = set()  # rates that have shown nothing else, and so may not be meant
         self._unmeant: set[Point] = set()

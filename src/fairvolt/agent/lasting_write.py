@@ -10,14 +10,16 @@ from fairvolt.agent.standby_curve import StandbyCurve
 from fairvolt.logs import log
 
 
-def write_lasting(registers: Registers, controls: Controls, found: Values, step: Values) -> bool:
+def write_lasting(
+    registers: Registers, controls: Controls, found: Values, step: Values, store: Callable[[Values], bool] | None = None
+) -> bool:
     """Whether it shows.
 
     A frozen box's write may land after its replacement's release. Nobody else can tell it from an installer's.
     """
     writes = registers.setting_writes
     try:
-        return registers.store_setting(step)
+        return registers.store_setting(step, store)
     finally:
         old = {point: found.get(point, value) for point, value in step.items()}
         if old != step and registers.setting_writes > writes and not registers.may_write():

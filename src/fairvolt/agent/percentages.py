@@ -22,7 +22,8 @@ def wholes(control: Control, inverter: Inverter) -> tuple[float, ...]:
         is_modern = control.model >= _FIRST_MODERN_MODEL
         own_series_first = sorted(points, key=lambda point: (point[0] >= _FIRST_MODERN_MODEL) != is_modern)
         point = next(filter(inverter.stated.get, own_series_first), None)
-        return max(inverter.stated[point], inverter.rising_caps.get(point[1], 0)) if point else 0
+        coming = inverter.rising_caps, inverter.caps_in_writing
+        return max(inverter.stated[point], *(caps.get(point[1], 0) for caps in coming)) if point else 0
 
     needed = first_stated(control.percent_of)
     return (needed, first_stated(control.or_percent_of) or needed) if needed else ()

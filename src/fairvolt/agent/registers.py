@@ -151,11 +151,14 @@ class Registers(SunSpecModbusClientDevice):
             raise
         self.stored_s |= dict.fromkeys(adjacent, self.sent_s)
 
-    def store_setting(self, adjacent: Values) -> bool:
-        """Whether it then shows a change. One that saves to flash first may answer late, or show the value late."""
+    def store_setting(self, adjacent: Values, store: Callable[[Values], bool] | None = None) -> bool:
+        """Whether it then shows a change. One that saves to flash first may answer late, or show the value late.
+
+        `store` stands in for `store_slowly`, where another write must go with this one.
+        """
         self._give_way(before_write=True)
         before = self.fetch(adjacent)
-        is_answered = self.store_slowly(adjacent)
+        is_answered = (store or self.store_slowly)(adjacent)
         is_shown = self.wait_for(lambda: self.fetch(adjacent) != before, _SAVING_S)
         if not (is_answered or is_shown):
             raise self._no_answer

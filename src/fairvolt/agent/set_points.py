@@ -20,7 +20,7 @@ from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.units import BATTERY, SOLAR
 
 NO_SPILL = f"it curtails nothing, since a limit {EXPORT_ADVICE}"
-NO_LIMIT = f"it does not keep to its zone's limit, since any but 0 {EXPORT_ADVICE}"
+NO_LIMIT = f"it does not keep to its zone's limit, since no stored power limit holds that, and a command {EXPORT_ADVICE}"
 
 _TRAILING_LAGS = 2
 
@@ -60,6 +60,7 @@ class ControlValues:
         self.span: Span | None = None  # that the last commands leave to a battery's own job
         self.may_force_power = True  # else only a derate uses its control of power, and as mildly as it can
         self.limit_share = 1.0  # of its kw, that an export limit leaves a roof
+        self.stored_kw, self.hold_kw, self.limit_is_stored = UNUSED, UNUSED, False  # as in `PowerCap`
         self.may_leave_vars = False  # to its own settings, while only such a limit needs a command
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
@@ -67,7 +68,6 @@ class ControlValues:
         # An output that follows a rising limit is never further behind it.
         self._trailing_kw = _TRAILING_LAGS * answer_s(settings) * self._ramp_kw_s + METER_SHARE * self._kw
         self._kept, self.level = KeptLimit(settings), ExportLevel(settings)
-        self._is_past_level = False  # its owner's word has let an order or a derate set the limit that is in force
         self._was_left_to_caps = False
         self._passed_scale: float | None = None  # at which its caps did not hold it
         self.scale = 1.0  # that its last commands were inside
@@ -93,11 +93,15 @@ class ControlValues:
         return self._battery.job.kw
 
     def ordered_kw(self, scale: float) -> float:
-        """Only a limit of 0 is sure to lift no export limit of the home's own."""
-        is_safe = self.may_force_power or self.limit_share == 0
-        return (
-            self.limit_share * self._kw * scale if self._kind == SOLAR and self.limit_share < 1 and is_safe else UNUSED
-        )
+        """Only a limit of 0 is sure to lift no export limit of the home's own, or a brief one on the way to a cap."""
+        if self._kind != SOLAR:
+            return UNUSED
+        if self.may_force_power or self.limit_share == 0:
+            return min(self.limit_share * self._kw * scale if self.limit_share < 1 else UNUSED, self.hold_kw)
+        return self.hold_kw if self.hold_kw < self._sun.free_kw else UNUSED
+
+    def _limited_kw(self, scale: float) -> float:
+        return min(self.ordered_kw(scale), self.stored_kw if self.limit_is_stored else UNUSED)
 
     def leave(self, scale: float) -> None:
         """No command is needed at this rating, so a later derate is a new one, and is reached along the ramp."""
@@ -117,7 +121,7 @@ class ControlValues:
             self._sun.follow(reading, self._last.get(LIMIT_CONTROL, UNUSED), LIMIT_CONTROL in in_force, curtails)
             self.level.follow(reading.at_s, self._sun.free_kw)
             self._fading.follow(reading, self._last.get(VAR_CONTROL, 0))
-            return reading._replace(sun_kw=min(self._sun.kw, self.ordered_kw(self.scale)))
+            return reading._replace(sun_kw=min(self._sun.kw, self._limited_kw(self.scale)))
         job_kw = self._battery.follow(reading, BATTERY_CONTROL in in_force, self._uses(BATTERY_CONTROL))
         return reading._replace(sun_kw=0.0, job_kw=job_kw, has_job=self._battery.job.has_shown)
 
@@ -128,10 +132,10 @@ class ControlValues:
 
     def withheld_kw(self, reading: Reading, ratings: Ratings, scale: float) -> float:
         """The sun that its rating or a limit keeps from a roof. Where it hides its sun, the most that this can be."""
-        if self._kind != SOLAR or not (ratings.is_derated(scale, reading.q_kvar) or self.ordered_kw(scale) != UNUSED):
+        if self._kind != SOLAR or not (ratings.is_derated(scale, reading.q_kvar) or self._limited_kw(scale) != UNUSED):
             return 0.0
         derated_kw = ratings.within({VAR_CONTROL: reading.q_kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
-        derated_kw, spilled_kw = min(derated_kw, self.ordered_kw(scale)), self.spilled_kw
+        derated_kw, spilled_kw = min(derated_kw, self._limited_kw(scale)), self.spilled_kw
         left_kw = reading.p_kw + spilled_kw
         is_held = left_kw > min(derated_kw, self._last.get(LIMIT_CONTROL, UNUSED) + spilled_kw) - METER_SHARE * self._kw
         # It may count its caps into what it calls available.
@@ -173,8 +177,6 @@ class ControlValues:
         if self._kind == BATTERY:
             write, check = self._battery_write(wanted, check, quick_battery, takes_span, capping)
         elif self._kind == SOLAR:
-            is_bound = self.ordered_kw(scale) != UNUSED or ratings.is_derated(scale)
-            self._is_past_level = self.may_force_power and (is_bound or (self._is_past_level and self.has_limit))
             check = check._replace(limit_ramps=not keeps_limit, ordered_kw=self.ordered_kw(scale))
             if not limit_needs_edge:
                 check = check._replace(open_kw=self._open_kw(reading, ratings, scale))
@@ -196,8 +198,8 @@ class ControlValues:
         """Up to this a limit rises along the ramp. One that could lift the home's export limit must end sooner."""
         kvar = self._last.get(VAR_CONTROL, 0)
         derated_kw = ratings.within({VAR_CONTROL: kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
-        proven_kw = math.inf if self._is_past_level else self.level.proven_kw
-        return min(ratings.nameplate.kw, derated_kw, proven_kw, reading.p_kw + self._trailing_kw)
+        proven_kw = math.inf if self.may_force_power else self.level.proven_kw
+        return min(ratings.nameplate.kw, derated_kw, self.stored_kw, proven_kw, reading.p_kw + self._trailing_kw)
 
     def _aims(self, asked: Commands, scale: float, check: LastCheck) -> Commands:
         aims = self._trims.within(asked, check.ratings, check.reading.soc)

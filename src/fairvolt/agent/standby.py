@@ -14,12 +14,14 @@ from typing import Any, NamedTuple
 from fairvolt.agent.back_off import BackOff
 from fairvolt.agent.controls import NotKept
 from fairvolt.agent.fitness import NO_MOST_VARS, objections
-from fairvolt.agent.inverter import is_same_cap
+from fairvolt.agent.inverter import Reading, is_same_cap
 from fairvolt.agent.kept_limit import LEAP_S
 from fairvolt.agent.percentages import var_whole
 from fairvolt.agent.points import LIMIT_CONTROL, UNUSED, Point
-from fairvolt.agent.registers import InverterError, Refused
+from fairvolt.agent.power_cap import PowerCap, Roof
+from fairvolt.agent.registers import InverterError, Refused, Values
 from fairvolt.agent.set_points import Allowed, Capping
+from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.standby_curve import CURVE_OVERRIDES, OTHER_NOMINAL, Entry, StandbyCurve
 from fairvolt.agent.state import ReplicatedState, State
 from fairvolt.agent.unit import Unit
@@ -30,6 +32,7 @@ SPARE_WRITES, WRITE_EVERY_S = 24, 3600.0  # so at most 9,000 a year
 
 _LOOK_EVERY_S = 60.0  # at the curve; the caps are read at each poll
 _SOON_S = 10.0
+_NOTING_S = 5.0  # then its witnesses are taken to be out of reach
 _SILENT_TIMERS = 3
 _BLOCK_WRITES = 6
 _SWITCHED_OFF = [0]  # a written value that no curve matches, for an installer's that an agent has only switched off
@@ -53,9 +56,10 @@ class _Change(NamedTuple):
 class Standby:
     """Other threads call `delay` and `describe`, and set `may_replace_curve` and `rule_has_curves`."""
 
-    def __init__(self, state: ReplicatedState, revert_s: int) -> None:
+    def __init__(self, state: ReplicatedState, settings: AgentSettings) -> None:
         self.may_replace_curve, self.rule_has_curves = False, True
-        self._state, self._revert_s = state, revert_s
+        self.power_cap, self._state, self._revert_s = PowerCap(settings), state, settings.inverter.revert_s
+        self._no_export_limit = settings.inverter.no_export_limit
         self._rested_s = 0.0  # by then it has all of its spare writes again
         self._resting: str | None = None  # the identity of that inverter
         self._orders_noted: Future[None] | None = None
@@ -65,6 +69,8 @@ class Standby:
         """It is not engaged with the unit that shows."""
         self.problem, self.holds_off, self._curve_is_back = "", False, False
         self.level_kw: float | None = None  # for the record to keep
+        self.power_cap.forget()
+        self._output, self._may_command, self._rise_due_s = (math.inf, math.inf), False, math.inf
         self._allowed: Allowed | None = None
         self._curve_agrees: Allowed | None = None
         self._is_yet_to_come_off = self._shows_own_curve = False
@@ -132,9 +138,11 @@ class Standby:
         is_due = time.monotonic() < self._caps_due_s or self._capped_scale < math.inf
         return Capping.SOON if is_due else Capping.NONE
 
-    def foresee(self, unit: Unit, allowed: Allowed, is_off_grid: bool) -> None:
+    def foresee(self, unit: Unit, allowed: Allowed, is_off_grid: bool, reading: Reading | None) -> None:
         """Before each command, which depends on `capping`. It asks the inverter nothing."""
         self._answered_s = time.monotonic()
+        self._output = (reading.p_kw, math.hypot(reading.p_kw, reading.q_kvar)) if reading else (math.inf, math.inf)
+        self._may_command = unit.inverter.identity.is_vouched_by(self._no_export_limit)
         if allowed != self._allowed:
             self._allowed, self.problem = allowed, ""
             self._retry.make_due()
@@ -159,6 +167,8 @@ class Standby:
             self._caps_agree = None
             return self._settle(unit, doubted) if is_noted else None
         changes = self._cap_changes(unit, allowed, is_off_grid)
+        if self._lifts_unnoted(unit, allowed, changes):
+            return
         self._caps_agree = allowed if not changes or (self.problem and allowed.enrolled) else None
         if self.misses_curve(unit) and allowed.enrolled and (allowed.scale < 1 or not allowed.idle):
             self._curve_agrees = None
@@ -174,6 +184,19 @@ class Standby:
                 self._note_rest(unit)
         elif is_noted and self._retry.is_due and not is_ramping:
             self._make(unit, changes, allowed.scale)
+
+    def _lifts_unnoted(self, unit: Unit, allowed: Allowed, changes: list[_Change]) -> bool:
+        """A limit should not outlast its order for want of witnesses. Only the installer's value needs no note."""
+        cap, now_s = self.power_cap, time.monotonic()
+        rises = [each for each in changes if each.value > each.entry[1]]
+        may_lift = rises and cap.holds_limit and self._may_command and not cap.is_on_stairs
+        self._rise_due_s = min(self._rise_due_s, now_s) if may_lift else math.inf
+        if now_s < self._rise_due_s + _NOTING_S or not self._retry.is_due:
+            return False
+        if unit.caps.for_rating(allowed.scale).get(unit.caps.points[-1]) != rises[-1].entry[0]:
+            return False
+        self._write(unit, [rises[-1]._replace(value=rises[-1].entry[0])])
+        return True
 
     def _settle(self, unit: Unit, doubted: list[Point]) -> None:
         """The record learns whose each of these caps is before any other write, which would note it as found."""
@@ -264,22 +287,30 @@ class Standby:
         """With no spare write, caps that are too low go back to the installer's, and commands alone hold the derate."""
         caps, shown, now_s = unit.caps, unit.inverter.stated, time.monotonic()
         is_bound = allowed.enrolled and not is_off_grid
-        if unit.inverter.zeroed & self._state.now.lasting.keys():
+        is_zeroed = unit.inverter.zeroed & self._state.now.lasting.keys()
+        has_caps = caps.points and self._state.now.lasting.keys() >= set(caps.points)
+        has_power_cap = has_caps and is_bound and not (is_zeroed or caps.are_rates)
+        if not has_power_cap:
+            self.power_cap.forget()
+        if is_zeroed:
             return self._cap_changes_beside_a_zero(unit, is_bound)
-        if not (caps.points and self._state.now.lasting.keys() >= set(caps.points)):
+        if not has_caps:
             return []
         installers = caps.installers()
-        wanted = caps.for_rating(allowed.scale) if is_bound else installers
+        rated = caps.for_rating(allowed.scale) if is_bound else installers
+        wanted = rated | self._next_power_cap(unit, rated, allowed.scale) if has_power_cap else rated
         wanted = {point: value for point, value in wanted.items() if not is_same_cap(value, shown[point])}
         if wanted and (self._capped_scale < math.inf or self._caps_due_s == -math.inf):
             self._caps_due_s = now_s + _SOON_S
-        self._capped_scale = math.inf if wanted or not is_bound else allowed.scale
-        are_too_high = any(value < shown[point] for point, value in wanted.items())
+        are_too_high = any(cap < shown[point] and not is_same_cap(cap, shown[point]) for point, cap in rated.items())
+        will_stay_low = has_power_cap and (self._has_spare_write or self.power_cap.holds_limit)
+        self._capped_scale = allowed.scale if is_bound and not (are_too_high if will_stay_low else wanted) else math.inf
         is_stuck = bool(self.problem) or not self._has_spare_write
         self._caps_fall_short = (are_too_high and is_stuck) or not allowed.enrolled
         needed = wanted
         if not self._has_spare_write:
-            wanted = {point: installers[point] for point, value in needed.items() if value > shown[point]}
+            rises = {point: value for point, value in needed.items() if value > shown[point]}
+            wanted = {point: installers[point] if value >= rated[point] else value for point, value in rises.items()}
         self._lifts_caps = any(value > needed[point] for point, value in wanted.items())
         if not self._lifts_caps:
             unit.inverter.rising_caps, self._limited_s = {}, math.inf
@@ -289,6 +320,21 @@ class Standby:
             _Change(point, [installers[point], shown[point], value], value, partial(caps.write, point))
             for point, value in wanted.items()
         ]
+
+    def _next_power_cap(self, unit: Unit, rated: Values, scale: float) -> Values:
+        point, rating_kw = unit.caps.points[-1], unit.ratings.listed.kw * scale
+        roof = Roof(
+            rating_kw,
+            rated[point],
+            unit.inverter.stated[point],
+            unit.registers.step(point) or 1,
+            *self._output,
+            unit.controls.commanded_kw(),
+            self._may_command,
+            self._spent_writes,
+            is_stuck=bool(self.problem),
+        )
+        return {point: self.power_cap.next_w(roof)}
 
     def _cap_changes_beside_a_zero(self, unit: Unit, is_bound: bool) -> list[_Change]:
         """Its owner's 0 stays, and may end at any value, so a limit holds the derate meanwhile."""
@@ -374,12 +420,14 @@ class Standby:
 
     def _write(self, unit: Unit, changes: list[_Change]) -> None:
         now_s, self._noted, writes = time.monotonic(), None, unit.registers.setting_writes
+        is_rationed, is_taken = self.power_cap.is_rationed(self._spent_writes), False
         if unit.curve and changes[0].point == unit.curve.point:
-            self.holds_off = False  # that would undo an adoption
+            self.holds_off, is_rationed = False, True  # that would undo an adoption
         try:
             problems = [*filter(None, map(_refusal_of, changes))]
+            is_taken = not problems
         finally:
-            if unit.registers.setting_writes > writes:
+            if unit.registers.setting_writes > writes and (is_rationed or not is_taken):
                 self._rested_s = now_s + min(self._rest_left_s, SPARE_WRITES * WRITE_EVERY_S) + WRITE_EVERY_S
         self.problem = next(iter(problems), "")
         if problems:

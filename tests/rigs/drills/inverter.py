@@ -30,12 +30,12 @@ class Inverter:
 class Driver:
     """Each `poll` is one cycle. `see_write(what)` is told of every write."""
 
-    def __init__(self, inverter, state, clock, see_write):
+    def __init__(self, inverter, settings, state, clock, see_write):
         self.reading = self.order = self.nameplate = self.allowed = self.let_go_scale = None
         self.lease, self.read_s, self._first_written, self._held_until_s = 0, 0.0, (0, 0, 0.0), 0.0
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = self.commands_lapsed = False
         self.problem = self.refusal = self.why_no_spill = ""
-        self.custody, self.standby = Custody(state, REVERT_S), Standby(state, REVERT_S)
+        self.custody, self.standby = Custody(state, REVERT_S), Standby(state, settings)
         self.controller_waits, self.sees_twin, self.only_settings_remain = True, False, False
         self._inverter, self._state, self._clock, self._see_write = inverter, state, clock, see_write
         self._written, self.poll_needs_s = None, 0.0
@@ -45,6 +45,9 @@ class Driver:
     @property
     def first_written(self):
         return self._first_written if self._clock() < self._held_until_s else (0, 0, 0.0)
+
+    def keeps_to(self, share):
+        return True
 
     def ask_for_probe(self, alone):
         self.refusal, self.release_wanted, self.probe_wanted = "", False, True

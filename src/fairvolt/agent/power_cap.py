@@ -1,0 +1,154 @@
+"""The next value of a roof's `WMax`, which outlasts its box and lifts no export limit of the home's own.
+
+It holds the rating, and the export limit that has no end. No write of it moves the output past the ramp:
+
+- It falls only once a command has ramped the output down to it.
+- Where a command is safe, one holds the output while it rises, and then leads the output up.
+- Elsewhere it rises by stairs of one step, until it no longer binds.
+
+journal/decisions/a-limit-outlives-its-box.md
+"""
+
+import math
+import time
+from typing import NamedTuple
+
+from fairvolt.agent.inverter import is_same_cap
+from fairvolt.agent.settings import AgentSettings
+from fairvolt.agent.trim import answer_s
+from fairvolt.control.registry.rating import METER_SHARE
+
+# Of the spare writes, of which the rest are kept for derates and pauses. A limit lowers it while fewer are spent than
+# the first, and raises it while fewer are than the second.
+FALLING_WRITES, RISING_WRITES = 12, 18
+
+_ROUNDING = 1.01
+_SETTLING_LAGS = 3
+_STUCK_S = 10.0
+
+
+class Limited(NamedTuple):
+    """Shares of a roof's rating."""
+
+    in_force: float = 1.0
+    lasting: float = 1.0  # that is in force once each limit with an end has run out
+    is_known: bool = True  # else its disk may lack the limit that its `WMax` holds
+
+
+class Roof(NamedTuple):
+    """At one poll."""
+
+    rating_kw: float  # of which a limit is a share
+    rated_w: float  # the `WMax` that holds its rating
+    shown_w: float
+    grain_w: float  # of that register
+    output_kw: float
+    output_kva: float
+    commanded_kw: float  # by this start's limit, and infinite with none
+    may_command: bool  # its owner has said that no command lifts an export limit
+    spent_writes: int
+    is_stuck: bool = False  # it does not take the write
+
+
+class PowerCap:
+    """Other threads set `limited`, and ask what it holds."""
+
+    def __init__(self, settings: AgentSettings) -> None:
+        own = settings.controller[0]
+        self.limited = Limited()
+        self._step_kw, self._meter_kw = float(own["ramp_kw_s"]) * settings.poll_s, METER_SHARE * float(own["kw"])
+        self._settling_s = _SETTLING_LAGS * answer_s(settings)
+        self.forget()
+
+    def forget(self) -> None:
+        self.stored_kw = math.inf  # as it shows
+        self.hold_kw = math.inf  # to which a command must bring the output, or keep it, for the next write
+        self.holds_limit = False  # it is below the rating's for an export limit, or on its way up from there
+        self.is_on_stairs = False
+        self._roof: Roof | None = None
+        self._bound_s, self._low_s = -math.inf, math.inf
+
+    def next_w(self, roof: Roof) -> float:
+        """Twice a poll."""
+        shown_w, now_s = roof.shown_w, time.monotonic()
+        is_below_rating = shown_w < roof.rated_w and not is_same_cap(shown_w, roof.rated_w)
+        may_be_limits = self.holds_limit or self.limited.lasting < 1 or not (self._roof or self.limited.is_known)
+        self.holds_limit = is_below_rating and may_be_limits
+        has_moved = not self._roof or shown_w != self._roof.shown_w
+        if has_moved or roof.output_kva > shown_w / 1000 - max(self._step_kw, self._meter_kw):
+            self._bound_s = now_s
+        is_low = self.holds_limit and not has_moved and _is_below(self.limited.in_force, roof)
+        self._low_s = min(self._low_s, now_s) if is_low else math.inf
+        self._roof, self.stored_kw = roof, shown_w / 1000
+        aim_w = self._aim_w(roof)
+        self.hold_kw, self.is_on_stairs = math.inf, False
+        if is_same_cap(aim_w, shown_w) or (aim_w < shown_w and aim_w == roof.rated_w):  # a derate has its own ramp
+            return aim_w
+        if aim_w < shown_w:
+            self.hold_kw = math.inf if roof.is_stuck else aim_w / 1000
+            is_there = roof.output_kw <= aim_w / 1000 + self._step_kw or roof.commanded_kw <= _ROUNDING * aim_w / 1000
+            return aim_w if is_there else min(shown_w, roof.rated_w)
+        self.hold_kw = self.stored_kw if roof.may_command else math.inf
+        is_led = roof.may_command and roof.commanded_kw <= _ROUNDING * self.stored_kw
+        is_clear = now_s > self._bound_s + self._settling_s
+        stair_w = shown_w + _in_grains(1000 * self._step_kw, roof)
+        self.is_on_stairs = not (is_led or is_clear) and stair_w < aim_w
+        return stair_w if self.is_on_stairs else aim_w
+
+    def holds(self, share: float) -> bool:
+        """Whether the roof gives no more than that by this alone, or is being ramped down for it."""
+        roof = self._roof
+        return bool(roof and 1000 * min(self.stored_kw, self.hold_kw) <= _ROUNDING * _share_w(share, roof))
+
+    def will_hold(self, lasting_share: float) -> bool:
+        roof = self._roof
+        return self.holds(lasting_share) or bool(roof and roof.spent_writes < FALLING_WRITES and not roof.is_stuck)
+
+    def stays_below(self, share: float, is_lasting: bool) -> bool:
+        """Whether it will keep the roof from such a limit, where no command is safe."""
+        roof = self._roof
+        if not (roof and self.holds_limit):
+            return False
+        if is_lasting:
+            return share < 1 and roof.spent_writes >= RISING_WRITES and _is_below(share, roof)
+        return share > self.limited.lasting
+
+    @property
+    def is_stuck_low(self) -> bool:
+        """For an earlier limit than the one in force."""
+        return time.monotonic() > self._low_s + _STUCK_S
+
+    def is_rationed(self, spent_writes: int) -> bool:
+        """Whether the next write counts against the spare ones. No flight of stairs may leave a derate without."""
+        if self.is_on_stairs:
+            return self.holds_limit and spent_writes < RISING_WRITES - 1
+        return True
+
+    def _aim_w(self, roof: Roof) -> float:
+        """A limit that has an end moves it only to make way for a command that holds a higher one."""
+        limited, kept_w = self.limited, min(roof.shown_w, roof.rated_w)
+        is_overridden = roof.may_command and limited.in_force > limited.lasting
+        is_free = limited.lasting >= 1 or is_overridden
+        aim_w = roof.rated_w if is_free else _share_w(limited.lasting, roof)
+        if is_same_cap(aim_w, roof.shown_w):
+            return aim_w
+        if aim_w < roof.shown_w:
+            return aim_w if roof.spent_writes < FALLING_WRITES else kept_w
+        if self.holds_limit and not (limited.is_known or is_overridden):
+            return kept_w
+        if roof.may_command:
+            return aim_w if roof.spent_writes < FALLING_WRITES else roof.rated_w
+        return aim_w if roof.spent_writes < RISING_WRITES or aim_w == roof.rated_w else kept_w
+
+
+def _is_below(share: float, roof: Roof) -> bool:
+    return _ROUNDING * roof.shown_w < _share_w(share, roof)
+
+
+def _share_w(share: float, roof: Roof) -> float:
+    return min(_in_grains(1000 * share * roof.rating_kw, roof), roof.rated_w) if share < 1 else roof.rated_w
+
+
+def _in_grains(watts: float, roof: Roof) -> float:
+    """Never 0, which stands for "not stated"."""
+    return max(int(round(watts / roof.grain_w, 6)), 1) * roof.grain_w

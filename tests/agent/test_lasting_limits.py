@@ -1,0 +1,144 @@
+"""An export limit with no end is held in a roof's `WMax`, and no write of that moves the output past the ramp."""
+
+import time
+from concurrent.futures import Future
+from itertools import pairwise
+
+import pytest
+from rigs.boxes.driver_box import SOLAR_ROW, after
+from rigs.boxes.inverter_bench import eventually
+from rigs.boxes.standby_box import LEGACY, MODERN, change, engaged
+
+from fairvolt.agent.power_cap import Limited
+from fairvolt.agent.set_points import Allowed
+
+BY_DEFAULT = {"no_export_limit": False}
+RAMP_KW_S = 1
+
+either_word = pytest.mark.parametrize("options", [{}, BY_DEFAULT], ids=["no export limit", "by default"])
+
+
+def limit(box, lasting, in_force=None, is_known=True):
+    box.driver.limit_wanted = share = lasting if in_force is None else in_force
+    box.driver.standby.power_cap.limited = Limited(share, lasting, is_known)
+
+
+def stored_kw(box):
+    return box.server.get(121 if box.server.quirks.legacy else 702, "WMax") / 1000
+
+
+def settles(box, kw, stored, scale=1):
+    def is_there():
+        return box.gives(kw, -1)() and stored_kw(box) == pytest.approx(stored, abs=0.03)
+
+    box.drive(0, -1, is_there, scale=scale, limit_s=40)
+
+
+def is_commanded(box):
+    return any(value for (_, name), value in box.server.settings().items() if name in ("WMaxLimPctEna", "WMaxLim_Ena"))
+
+
+def outputs_allowed(box):
+    """A list that gets the time and the output that the registers allow, after each request that writes."""
+    server, take, seen = box.server, box.server._take_write, []
+
+    def noting(*request):
+        answer = take(*request)
+        limit_w = server._value("limit") if is_commanded(box) else server.der.most_w
+        seen.append((time.monotonic(), min(limit_w / 1000, stored_kw(box), 4)))
+        return answer
+
+    server._take_write = noting
+    return seen
+
+
+def assert_ramped(seen, poll_s):
+    """But for a dip between the two requests that move `WMax` and the percentage of it."""
+    kept = [now for last, now, next_ in zip(seen, seen[1:], seen[2:], strict=False) if now[1] >= min(last[1], next_[1])]
+    moves = [kept[0], *(now for last, now in pairwise(kept) if now[1] != last[1])]
+    for (at_s, kw), (next_s, next_kw) in pairwise(moves):
+        assert abs(next_kw - kw) <= RAMP_KW_S * min(next_s - at_s + poll_s / 2, 2 * poll_s) + 0.06, (kw, next_kw)
+
+
+@either_word
+@pytest.mark.parametrize("quirks", [MODERN, LEGACY], ids=["modern", "legacy"])
+def test_it_outlasts_the_box_and_goes_back_at_a_release(box, quirks, options):
+    box = engaged(box, quirks, SOLAR_ROW, **options)
+    limit(box, 0.2)
+    settles(box, 1, 1)
+    box.drive(0, -1, lambda: not box.driver.problem and box.driver.withheld_kw > 2.9)
+    box.drive(0, -1, lambda: is_commanded(box) != bool(options))  # by default none stays, to lift a home's own
+    box.driver.close()
+    eventually(lambda: abs(box.server.der.var + 1000) > 100)  # its commands have lapsed
+    assert not is_commanded(box) and box.server.der.w < 1020
+    box.driver, sent = box.start(box.state), len(box.written("WMax"))
+    limit(box, 1, is_known=False)  # as on an empty disk
+    box.drive(0, -1, after(4))
+    assert len(box.written("WMax")) == sent
+    box.release()
+    assert box.server.settings() == box.as_found
+
+
+@either_word
+def test_limits_and_derates_come_and_go_along_the_ramp(box, options):
+    box = engaged(box, MODERN, SOLAR_ROW, told={"ramp_kw_s": RAMP_KW_S}, **options)
+    settles(box, 4, whole := stored_kw(box))
+    seen = outputs_allowed(box)
+    box.drive(0, -1, after(1))
+    for share, scale, kw in ((0.2, 1, 1), (0.6, 1, 3), (0.6, 0.5, 1.5), (1, 0.5, 2.4875), (1, 1, whole)):
+        limit(box, share)
+        box.driver.allowed = Allowed(scale, True)
+        settles(box, min(kw, 4), kw, scale)
+    print(seen)
+    assert_ramped(seen, box.settings.poll_s)
+
+
+@either_word
+def test_one_with_an_end_moves_it_only_to_make_way_for_a_command(box, options):
+    box = engaged(box, MODERN, SOLAR_ROW, **options)
+    whole = stored_kw(box)
+    limit(box, 0.4)
+    settles(box, 2, 2)
+    limit(box, 0.4, 0.2)
+    box.drive(0, -1, after(1))
+    settles(box, 2 if options else 1, 2)
+    assert box.driver.keeps_to(0.2) != bool(options)
+    limit(box, 0.4, 0.6)
+    if options:
+        box.drive(0, -1, lambda: "a lower limit" in box.driver.problem)
+    settles(box, *((2, 2) if options else (3, whole)))
+    limit(box, 0.4)
+    settles(box, 2, 2)
+
+
+@either_word
+def test_without_witnesses_it_rises_only_under_a_command(box, options):
+    box = engaged(box, MODERN, SOLAR_ROW, **options)
+    whole = stored_kw(box)
+    limit(box, 0.2)
+    settles(box, 1, 1)
+    box.state.save_in_background = lambda **changes: Future()
+    limit(box, 0.6)
+    if options:
+        box.drive(0, -1, lambda: "its witnesses" in box.driver.problem)
+        assert stored_kw(box) == 1
+    else:
+        settles(box, 3, whole)
+
+
+def test_it_is_stored_and_lifted_under_a_pause(box):
+    box = engaged(box, MODERN, SOLAR_ROW, **BY_DEFAULT)
+    whole, box.driver.allowed = stored_kw(box), Allowed(1, True, idle=True)
+    limit(box, 0.4)
+    box.drive(0, 0, lambda: stored_kw(box) == 2 and box.driver.let_go_scale)
+    limit(box, 1)
+    box.drive(0, 0, lambda: stored_kw(box) == whole and box.driver.let_go_scale)
+
+
+def test_a_retirement_takes_it_out(box):
+    box = engaged(box, MODERN, SOLAR_ROW, **BY_DEFAULT)
+    whole = stored_kw(box)
+    limit(box, 0.4)
+    settles(box, 2, 2)
+    change(box, 1, enrolled=False)
+    assert stored_kw(box) == whole
