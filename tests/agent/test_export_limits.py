@@ -3,7 +3,6 @@
 from itertools import pairwise
 
 import pytest
-from known_faults import assert_mended, still_broken
 from rigs.boxes.driver_box import ENABLE, SOLAR_ROW, after
 from rigs.boxes.inverter_bench import MAKES
 from rigs.boxes.standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
@@ -107,7 +106,6 @@ def test_one_that_ends_under_a_pause_leaves_the_vars_to_the_inverters_own_curve(
     assert {name for _, name, _ in box.sent[sent:]} == {"WMaxLimPct", "WMaxLimPctEna"}
 
 
-@still_broken("stored power limits rise in one write, and no limit leads the output up from them")
 def test_a_cut_that_caps_hold_is_eased_along_the_ramp(box):
     box = engaged(box, MODERN, SOLAR_ROW, told={"ramp_kw_s": 0.5})
     change(box, 0.5)
@@ -115,4 +113,4 @@ def test_a_cut_that_caps_hold_is_eased_along_the_ramp(box):
     sent = len(box.sent)
     change(box, 1)
     box.drive(0, 0, lambda: box.server.get(*ENABLE) == 0 and box.gives(4, 0)())
-    assert_mended("WMaxLimPct" in {name for _, name, _ in box.sent[sent:]}, 1)
+    assert "WMaxLimPct" in {name for _, name, _ in box.sent[sent:]}

@@ -89,7 +89,6 @@ def test_limits_and_derates_come_and_go_along_the_ramp(box, options):
         limit(box, share)
         box.driver.allowed = Allowed(scale, True)
         settles(box, min(kw, 4), kw, scale)
-    print(seen)
     assert_ramped(seen, box.settings.poll_s)
 
 

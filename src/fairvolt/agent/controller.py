@@ -10,6 +10,7 @@ from fairvolt.agent.driver import Driver, Order
 from fairvolt.agent.engagement import EngagementRequest, Engager
 from fairvolt.agent.export_level import BARRED_UNSEEN
 from fairvolt.agent.ratings import Rating
+from fairvolt.agent.roof_limits import limited, limits_among, verdicts
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.settings import AgentSettings, usual_revert_s
 from fairvolt.agent.state import ReplicatedState
@@ -17,7 +18,6 @@ from fairvolt.agent.terminal import Terminal
 from fairvolt.agent.var_sign import var_sign
 from fairvolt.control.mesh.census import Census
 from fairvolt.control.node import Node, Output
-from fairvolt.control.orders.order import is_limit, order_in
 from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.control.registry.records import MOST_SCALE, Answer, BarredScales, Request
@@ -60,7 +60,8 @@ class AgentNode(HostedNode):
         self.engager, self.terminal = Engager(driver, state), Terminal(settings.controller)
         driver.standby.rule_has_curves = bool(rule.payload)
         core.orders.public_key = settings.operator_public_key
-        self._was_current = False
+        self._was_current = self._has_heard_limits = False
+        self._is_roof = settings.controller["kind"][0] == SOLAR
         self.is_measured = False
         self.why_deaf: str | None = None
         self.commanding = False  # its latest command is meant for the inverter
@@ -107,6 +108,7 @@ class AgentNode(HostedNode):
             orders.recall(noted.order_mark)
         self._was_current = current
         ordered = self._is_idle, orders.reserve_soc(self._settings.id), orders.mark(self._settings.id)
+        driver.standby.power_cap.limited = limited(orders.export_limits, self._settings.id, self._knows_limits())
         driver.allowed = Allowed(record.scale, record.enrolled, *ordered) if record else None
         driver.limit_wanted = orders.export_limits.share(self._settings.id)
         self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
@@ -115,6 +117,15 @@ class AgentNode(HostedNode):
         elif current and self.registry.holds_inverter and driver.order:  # or a derate would lapse meanwhile
             driver.order = driver.order._replace(at_s=now_s)
         return output
+
+    def _knows_limits(self) -> bool:
+        """Any start may be on an old disk. It asks its neighbors only if its inverter may hold a limit."""
+        poll, facts = self.core.poll, self.core.facts
+        if not (poll and self.core.orders.public_key):
+            return True
+        if self._driver.standby.power_cap.holds_limit and not (self._has_heard_limits or facts.changed):
+            self._has_heard_limits = poll.has_caught_up(int(self.fleet.settings["zone"][0]))
+        return self._has_heard_limits
 
     def submit(self, request: Request) -> None:
         if nameplate := self._driver.nameplate:
@@ -158,24 +169,17 @@ class AgentNode(HostedNode):
         return outputs
 
     def _limit_depths(self) -> Array | None:
-        follows = self._drives and not (self._driver.why_no_spill and self._driver.limit_wanted)
+        follows = self._drives and self._driver.keeps_to(self._driver.limit_wanted)
         return super()._limit_depths() if follows else None
 
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
         answer = super().take_orders(request, ids)
-        for state in answer.get("devices", ()) if self._settings.controller["kind"][0] == SOLAR else ():
-            state["cannot_limit"] = self._cannot_limit(request)
+        allowed, is_in_hand = self._driver.allowed, self._drives or (self._has_let_go and self.lease is not None)
+        is_in_hand = is_in_hand and allowed is not None and allowed.enrolled
+        for state in answer.get("devices", ()) if self._is_roof else ():
+            state |= verdicts(limits_among(request.facts), self._driver, is_in_hand)
             state["only_watches"] = self.registry.is_current and self.engager.mode == "watching"
         return answer
-
-    def _cannot_limit(self, request: OrderRequest) -> bool:
-        shares = [order.share for order in map(order_in, filter(is_limit, request.facts)) if order and not order.ended]
-        if min(shares, default=1) == 1:
-            return False
-        is_in_hand = self._drives or (self._has_let_go and self.lease is not None)
-        return not (is_in_hand and (allowed := self._driver.allowed) and allowed.enrolled) or bool(
-            self._driver.why_no_spill and any(shares)
-        )
 
     def switch_version(self) -> int:
         """Boxes share only the wall clock."""
@@ -253,8 +257,10 @@ class AgentNode(HostedNode):
 
     @property
     def _barred_scales(self) -> BarredScales:
-        state, is_roof = self._state.now, self._settings.controller["kind"][0] == SOLAR
-        needs_proof = is_roof and state.engaged and not (state.has_caps or self._settings.inverter.no_export_limit)
+        state = self._state.now
+        needs_proof = (
+            self._is_roof and state.engaged and not (state.has_caps or self._settings.inverter.no_export_limit)
+        )
         return BARRED_UNSEEN if needs_proof and self.is_reading_overdue else self._driver.barred_scales
 
     @property

@@ -57,7 +57,7 @@ class PowerCap:
         own = settings.controller[0]
         self.limited = Limited()
         self._step_kw, self._meter_kw = float(own["ramp_kw_s"]) * settings.poll_s, METER_SHARE * float(own["kw"])
-        self._settling_s = _SETTLING_LAGS * answer_s(settings)
+        self._poll_s, self._settling_s = settings.poll_s, _SETTLING_LAGS * answer_s(settings)
         self.forget()
 
     def forget(self) -> None:
@@ -66,7 +66,7 @@ class PowerCap:
         self.holds_limit = False  # it is below the rating's for an export limit, or on its way up from there
         self.is_on_stairs = False
         self._roof: Roof | None = None
-        self._bound_s, self._low_s = -math.inf, math.inf
+        self._bound_s, self._commanded_s, self._low_s = -math.inf, -math.inf, math.inf
 
     def next_w(self, roof: Roof) -> float:
         """Twice a poll."""
@@ -79,6 +79,8 @@ class PowerCap:
             self._bound_s = now_s
         is_low = self.holds_limit and not has_moved and _is_below(self.limited.in_force, roof)
         self._low_s = min(self._low_s, now_s) if is_low else math.inf
+        if roof.commanded_kw < math.inf:
+            self._commanded_s = now_s
         self._roof, self.stored_kw = roof, shown_w / 1000
         aim_w = self._aim_w(roof)
         self.hold_kw, self.is_on_stairs = math.inf, False
@@ -89,6 +91,8 @@ class PowerCap:
             is_there = roof.output_kw <= aim_w / 1000 + self._step_kw or roof.commanded_kw <= _ROUNDING * aim_w / 1000
             return aim_w if is_there else min(shown_w, roof.rated_w)
         self.hold_kw = self.stored_kw if roof.may_command else math.inf
+        if roof.commanded_kw == math.inf and now_s < self._commanded_s + 2 * self._poll_s:
+            return shown_w  # the end of a command has just taken the step
         is_led = roof.may_command and roof.commanded_kw <= _ROUNDING * self.stored_kw
         is_clear = now_s > self._bound_s + self._settling_s
         stair_w = shown_w + _in_grains(1000 * self._step_kw, roof)

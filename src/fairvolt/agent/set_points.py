@@ -20,7 +20,9 @@ from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.units import BATTERY, SOLAR
 
 NO_SPILL = f"it curtails nothing, since a limit {EXPORT_ADVICE}"
-NO_LIMIT = f"it does not keep to its zone's limit, since no stored power limit holds that, and a command {EXPORT_ADVICE}"
+NO_LIMIT = (
+    f"it does not keep to its zone's limit, since no stored power limit holds that, and a command {EXPORT_ADVICE}"
+)
 
 _TRAILING_LAGS = 2
 

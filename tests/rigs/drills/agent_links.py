@@ -75,7 +75,9 @@ class LinkedStreet(ExitStack):
             monkeypatch.setattr(module, "time", clock)
         monkeypatch.setattr(process, "SqliteDisk", lambda data: self._disks.setdefault(data, _Disk()))
         monkeypatch.setattr(
-            process, "Driver", lambda told, state, waiting: _Driver(Inverter(KVA, KW), told, state, clock.monotonic, None)
+            process,
+            "Driver",
+            lambda told, state, waiting: _Driver(Inverter(KVA, KW), told, state, clock.monotonic, None),
         )
         for device in range(size):
             self.start(device)
