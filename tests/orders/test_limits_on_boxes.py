@@ -51,3 +51,28 @@ def test_a_box_that_holds_no_limit_takes_a_shifted_one_only_if_it_is_passed_on(s
     message = {"zone": limit.zone, "signed": [signed(limit.fact(), KEY).encode().hex()]}
     answers = [node.take_orders(parse_orders(message | more), {"0": 0}) for more in ({}, {"passed_on": True})]
     assert [answer.get("signed") for answer in answers] == [None, message["signed"]]
+
+
+def test_the_limit_that_lasts_is_the_one_in_force_once_those_with_an_end_are_over(street):
+    def shares():
+        return street.latest[0]._driver.standby.power_cap.limited[:2]
+
+    give(street, "limit", id="usual", share=0.4, standing=True)
+    give(street, "limit", id="brief", share=0.8, for_s=10)
+    assert shares() == (0.8, 0.4)
+    give(street, "limit", id="ahead", share=0.1, in_s=600)
+    assert street.run(15, lambda: shares() == (0.4, 0.4))
+    give(street, "limit", id="endless", share=0.6)
+    assert shares() == (0.6, 0.6)
+    give(street, "resume", ends=["usual", "endless"])
+    assert shares() == (1, 1)
+
+
+def test_on_a_lost_disk_it_knows_the_limits_only_once_it_has_its_neighbors_orders(street):
+    give(street, "limit", id="usual", share=0.4, standing=True)
+    street.latest[0].close()
+    box, seen = street.start(0, keeps_disk=False), set()
+    (cap := box._driver.standby.power_cap).holds_limit = True
+    street.run(0.1)
+    street.run(30, lambda: seen.add(cap.limited))
+    assert cap.limited == (0.4, 0.4, True) and (1, 1, True) not in seen

@@ -142,6 +142,7 @@ class PowerCap:
             return kept_w
         if roof.may_command:
             return aim_w if roof.spent_writes < FALLING_WRITES else roof.rated_w
+        aim_w = min(aim_w, max(_share_w(limited.in_force, roof), kept_w))  # no command would hold that one
         return aim_w if roof.spent_writes < RISING_WRITES or aim_w == roof.rated_w else kept_w
 
 

@@ -130,7 +130,8 @@ class Standby:
         curve = f"no standby curve ({why_not})" if why_not else "its standby curve"
         if state.has_curve and self._is_yet_to_come_off:
             curve = f"its standby curve, which has yet to come off ({why_not})"
-        return f"{curve}, and {'any' if self._holds_derates else 'no'} cut of its power"
+        limit = f", an export limit of {self.power_cap.stored_kw:.2f} kW" * self.power_cap.holds_limit
+        return f"{curve}{limit}, and {'any' if self._holds_derates else 'no'} cut of its power"
 
     def capping(self, scale: float) -> Capping:
         if self._capped_scale <= scale * (1 + 1e-6):

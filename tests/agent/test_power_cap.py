@@ -1,0 +1,79 @@
+"""A roof's `WMax` and its command together, under seeded days of limits and clouds, beside a plain model."""
+
+import math
+import random
+import time
+
+import pytest
+from agent.test_last_check import STEP_KW, Home
+from rigs.boxes.driver_box import SOLAR_ROW, settings_of
+
+from fairvolt.agent.power_cap import FALLING_WRITES, RISING_WRITES, Limited, PowerCap, Roof
+
+RATED_KW, NOTING_POLLS = 5, 2
+
+
+class CappedHome(Home):
+    """Its `WMax` is written once the same value has been wanted for two polls, as its witnesses need."""
+
+    def __init__(self, may_command):
+        self.stored_kw, self.spent, self.writes, self._wanted = RATED_KW, 0, 0, []
+        super().__init__(SOLAR_ROW, own_kw=4)
+        self.values.may_force_power = may_command
+        self.cap = PowerCap(settings_of(SOLAR_ROW, ("127.0.0.1", 1), {"ramp_kw_s": STEP_KW, "poll_s": 1}))
+
+    @property
+    def kw(self):
+        return min(super().kw, self.stored_kw)
+
+    def second_under(self, limited):
+        """Returns how far its writes have moved the output."""
+        values, cap, before_kw = self.values, self.cap, self.kw
+        cap.limited, values.limit_share = limited, limited.in_force
+        self._next_kw(before_kw)
+        values.stored_kw, values.hold_kw, values.limit_is_stored = cap.stored_kw, cap.hold_kw, cap.holds_limit
+        self.poll()
+        self._wanted = [*self._wanted[1 - NOTING_POLLS :], next_kw := self._next_kw(before_kw)]
+        if self._wanted == [next_kw] * NOTING_POLLS and next_kw != self.stored_kw:
+            self.spent += cap.is_rationed(self.spent)
+            self.stored_kw, self.writes = next_kw, self.writes + 1
+        return abs(self.kw - before_kw)
+
+    def _next_kw(self, read_kw):
+        commanded_kw = self.span.most_kw if self.span.most_kw == math.inf else min(self.span.most_kw, self.stored_kw)
+        shown = round(1000 * self.stored_kw), 1, read_kw, read_kw, commanded_kw
+        return self.cap.next_w(Roof(RATED_KW, 1000 * RATED_KW, *shown, self.values.may_force_power, self.spent)) / 1000
+
+
+@pytest.mark.parametrize("may_command", [True, False], ids=["no export limit", "by default"])
+def test_no_stream_of_limits_passes_the_ramp_the_ration_or_a_limit_that_was_promised(may_command, monkeypatch):
+    for seed in range(40):
+        dice, home, limited, promised = random.Random(seed), CappedHome(may_command), Limited(), 1
+        monkeypatch.setattr(time, "monotonic", lambda home=home: home.second)
+        home.second_under(limited)
+        for _ in range(30):
+            share = dice.choice([1, 1, dice.randint(5, 95) / 100])
+            if dice.random() < 0.1:
+                limited, promised = limited._replace(lasting=1), 1
+            elif dice.random() < 0.5:
+                limited, promised = Limited(share, share), share if home.cap.will_hold(share) else 1
+            else:
+                limited = limited._replace(in_force=share)
+            home.spent = max(home.spent - (dice.random() < 0.3), 0)
+            for _ in range(seconds := dice.choice([1, 3, 7, 40])):
+                home.own_kw = dice.uniform(0, RATED_KW) if dice.random() < 0.02 else home.own_kw
+                most_kw = max(home.stored_kw, 1.01 * RATED_KW * limited.in_force)
+                assert home.second_under(limited) <= STEP_KW + 0.02, seed
+                assert may_command or home.stored_kw <= most_kw, seed
+            assert home.spent <= (FALLING_WRITES if may_command else RISING_WRITES) + 1, seed
+            if seconds < 40:
+                continue
+            allowed_kw = min(RATED_KW * limited.in_force, home.own_kw)
+            if may_command:
+                assert home.kw == pytest.approx(allowed_kw, abs=0.02), seed
+            elif promised < 1:
+                assert home.stored_kw <= 1.01 * RATED_KW * promised, seed
+            if home.kw < allowed_kw - 0.05:
+                assert home.cap.is_stuck_low, seed
+            if limited == Limited():
+                assert home.stored_kw == RATED_KW, seed
