@@ -61,7 +61,6 @@ class AgentNode(HostedNode):
         driver.standby.rule_has_curves = bool(rule.payload)
         core.orders.public_key = settings.operator_public_key
         self._was_current = self._has_heard_limits = False
-        self._is_roof = settings.controller["kind"][0] == SOLAR
         self.is_measured = False
         self.why_deaf: str | None = None
         self.commanding = False  # its latest command is meant for the inverter
@@ -245,6 +244,10 @@ class AgentNode(HostedNode):
         """Its zone must not go on answering the last reading, however long `revert_s` lets its command stand."""
         poll_s = max(self._settings.poll_s, self._driver.poll_needs_s)
         return self._tick * TICK_S - self._driver.read_s > usual_revert_s(poll_s)
+
+    @property
+    def _is_roof(self) -> bool:
+        return bool(self._settings.controller["kind"][0] == SOLAR)
 
     @property
     def _is_idle(self) -> bool:
