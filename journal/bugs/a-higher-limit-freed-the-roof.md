@@ -1,6 +1,6 @@
 # A higher limit freed a roof whose writes were spent
 
-The change that this concerns [was undone](../decisions/a-limit-outlives-its-box.md#why-it-was-undone), with its tests.
+The change that this concerns [was undone](../decisions/a-limit-outlives-its-box.md#why-it-was-undone), with its tests. [A second design](../decisions/a-limit-outlives-its-box.md#the-second-design) has replaced it, and is tested in `agent/test_power_cap.py`.
 
 **Found by** a tester, on the day that limits were first stored in `WMax`. With default settings a roof went from 2,580 to 5,400 W under a limit of 2,700 W.
 

@@ -1,6 +1,6 @@
 # A stored limit could not end while a witness was down
 
-The change that this concerns [was undone](../decisions/a-limit-outlives-its-box.md#why-it-was-undone), with its tests.
+The change that this concerns [was undone](../decisions/a-limit-outlives-its-box.md#why-it-was-undone), with its tests. [A second design](../decisions/a-limit-outlives-its-box.md#the-second-design) has replaced it, and is tested in `agent/test_lasting_limits.py`.
 
 **Found by** a tester, on the day that limits were first stored in `WMax`. With one of two witnesses dead, a roof stayed at 10% under a limit of 80%, and after a resume.
 

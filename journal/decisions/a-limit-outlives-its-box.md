@@ -1,6 +1,6 @@
 # A limit outlives its box
 
-**This was built, and [undone](#why-it-was-undone) before its release.**
+**The first design was [undone](#why-it-was-undone) before its release. [The second](#the-second-design) is in force.**
 
 **Problem.** A box held an export limit only by a command with a revert timer. So a dead box's roof gave all that it could. And since such a command may lift the home's own export limit, a box by default followed no limit but 0.
 
@@ -51,5 +51,51 @@ The old bug is a limit that is not followed, which the answer now says, with exi
 
 A next attempt should not let timed limits move `WMax` at all by default, and needs a model of the inverter's output under seeded streams of limits before any box runs it. Reverting "Take back the export limit in WMax" restores the code and its tests.
 
-[A patch](a-limit-outlives-its-box.patch) on top of that pairs each write of `WMax` with one of the percentage. In one run it took the jolt from +3,026 and -2,650 W to +420 and -517 W.
-By the code, a derating's write of `WMax` under a commanded limit moves that limit in the same way. That has not been measured.
+## The second design
+
+**Who owns what.** `WMax` holds the rating and the limit that has no end. `WMaxLimPct` holds whatever has an end, and leads the output to and from `WMax`. No write of either may let the output move by more than a step. `agent/power_cap.py` decides each value of `WMax`, with no I/O.
+
+| the first design's bug | now |
+|---|---|
+| A higher limit freed the roof | By default a limit with an end never raises `WMax`, and no rise passes the limit in force |
+| Spent writes kept the standing limit from coming back | By default it never leaves. Elsewhere a command holds it meanwhile |
+| Falling limits dropped the command in between | The ramp down no longer waits for a note, so it has no gap |
+| A write of `WMax` moved the command | The two go in consecutive requests, the falling one first. No request can write both, so a dip of one request is left |
+| A witness that was down held the roof low | Where a command is safe, `WMax` goes to the installer's value after 5 s, which needs no note. By default it stays, and `problem` says so |
+
+The record has no new field. `WMax` itself remembers the limit: a start does not raise it until its neighbors have told their orders.
+
+### How `WMax` rises
+
+| option | verdict |
+|---|---|
+| In one write | The old bug: 3 kW at once, at a ramp of 0.5 kW/s |
+| Under a command that then leads the output up | Taken with `inverter.no_export_limit`. Without it, the command would pass the home's own limit on its way |
+| By stairs of one step, until it has not bound the output for three lags | Taken by default. Each stair is a write to flash and a note to the witnesses, so a rise takes about twice its ramp time or more |
+| With `VAMax` holding the output while `WMax` moves, so that nothing dips | Not built. It binds the vars meanwhile, and costs two more writes |
+| The inverter's own rate of rise, `WGra` or `WRmp` | Not built. No mock has it, so nothing could test it |
+
+A derate's stairs count as one write. A limit's count until 17 are spent, so that no flight takes the caps from derates. At worst, with a new limit without an end every 5 minutes, that is one fall and one flight in 6 hours.
+
+### A higher limit that has an end
+
+| option | verdict |
+|---|---|
+| By default, follow it in `WMax` while writes last | By arithmetic, 17,000 writes a year under a schedule that varies, with five stairs to a rise. And a dead box would leave that limit for good |
+| By default, stay at the stored limit | Taken. It costs sun that the utility has allowed, so the answer names the roof |
+| Where a command is safe, raise `WMax` to each such limit | A write and a dip every 5 minutes |
+| There, raise it to the rating once | Taken. A box that dies meanwhile leaves no limit, as before. Only model 704's reversion value could mend that |
+
+### A wrong guess
+
+The model in `tests/agent/test_power_cap.py` passed, and the bench still found two steps in one poll: a command ended, and a stair followed 7 ms later. A stair now waits two polls after any command.
+
+MEASURED
+## What was not mended
+
+These were weighed again, and nothing was built.
+
+| issue | what a next attempt needs |
+|---|---|
+| A cut without caps lapses with its box | A limit with no revert timer would hold a Fronius's. But the timers are the lease between twins, and the value that stays could be a spill's |
+| A held `WSet` stands for a program that has ended | [Two remedies failed](../bugs/bug-agent-job-held-at-a-bound.md). A battery's `WMaxLimPct` is a bound, so it could hold a discharge back and force nothing. It needs a probe of its own, so each engaged battery would have to be engaged again, and on a hybrid it binds the panels too |

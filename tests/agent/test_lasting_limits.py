@@ -5,6 +5,7 @@ from concurrent.futures import Future
 from itertools import pairwise
 
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.boxes.driver_box import SOLAR_ROW, after
 from rigs.boxes.inverter_bench import eventually
 from rigs.boxes.standby_box import LEGACY, MODERN, change, engaged
@@ -132,6 +133,30 @@ def test_it_is_stored_and_lifted_under_a_pause(box):
     box.drive(0, 0, lambda: stored_kw(box) == 2 and box.driver.let_go_scale)
     limit(box, 1)
     box.drive(0, 0, lambda: stored_kw(box) == whole and box.driver.let_go_scale)
+
+
+@still_broken("its `WMax` has risen for the higher limit, and a dead box cannot lower it")
+def test_it_comes_back_though_the_box_dies_under_a_higher_one(box):
+    box = engaged(box, MODERN, SOLAR_ROW)
+    whole = stored_kw(box)
+    limit(box, 0.4)
+    settles(box, 2, 2)
+    limit(box, 0.4, 0.6)
+    settles(box, 3, whole)
+    box.driver.close()
+    eventually(lambda: not is_commanded(box))
+    assert_mended(stored_kw(box) == 2, stored_kw(box))
+
+
+@still_broken("a box that hands an inverter back no longer commands it")
+def test_a_release_ends_it_along_the_ramp(box):
+    box = engaged(box, MODERN, SOLAR_ROW, told={"ramp_kw_s": RAMP_KW_S}, **BY_DEFAULT)
+    limit(box, 0.4)
+    settles(box, 2, 2)
+    seen = outputs_allowed(box)
+    box.release()
+    step_kw = max(later - earlier for (_, earlier), (_, later) in pairwise([(0, 2), *seen]))
+    assert_mended(step_kw < 0.4, step_kw)
 
 
 def test_a_retirement_takes_it_out(box):

@@ -189,6 +189,16 @@ def test_a_cut_of_an_earlier_release_keeps_its_limit(box):
     assert after_a_night(box) == pytest.approx(2.985, abs=0.01)
 
 
+def test_a_cut_in_the_dark_keeps_to_the_most_that_the_roof_gave_by_day(box):
+    box = by_default(box, "FIMER", own_limit_w=2000)
+    box.drive(0, 0, after(1))
+    box.bench.sun = 0
+    box.drive(0, 0, lambda: box.driver.reading.p_kw < 0.02)
+    outputs_kw(box, 0, 2, scale=0.6)
+    box.bench.sun = 0.8
+    assert max(outputs_kw(box, 0, 3, scale=0.6)) == pytest.approx(2, abs=0.02)
+
+
 @still_broken("nothing shows its export limit then, and a lower limit would keep it dark")
 def test_nor_by_a_cut_in_the_dark(box):
     box = by_default(box, "FIMER", own_limit_w=2000)

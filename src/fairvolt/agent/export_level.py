@@ -33,7 +33,7 @@ class ExportLevel:
         # That bounds a derate's limit: 0 until it has one, infinite if none was known then, and None until it is read.
         self.kw: float | None = None
         self.problem = ""
-        self._free_kw = self._promised_kw = 0.0
+        self._free_kw = self._promised_kw = self._most_free_kw = 0.0
         self._asked_s = -math.inf
 
     @property
@@ -49,14 +49,15 @@ class ExportLevel:
     def follow(self, at_s: float, free_kw: float) -> None:
         """Once a poll, with its last output under no limit."""
         self._free_kw, self._promised_kw = free_kw, self._promised_kw * (at_s < self._asked_s + _PROMISED_S)
+        self._most_free_kw = max(self._most_free_kw, free_kw)
 
     def bound(self, limit_kw: float, needs_limit: bool, is_vouched: bool) -> float:
         """For a limit that no refusal has kept away, as when its caps fail."""
         kw, level_kw = limit_kw, (self.kw or 0) if needs_limit else 0
         if not is_vouched and limit_kw != UNUSED:
             level_kw = max(level_kw, round(max(self._free_kw, self._promised_kw), 3))
-            if level_kw < min(LEAST_SUN * self._rated_kw, limit_kw - FLAT * self._rated_kw):  # or it would stay dark
-                level_kw = math.inf
+            if level_kw < (dark_kw := min(LEAST_SUN * self._rated_kw, limit_kw - FLAT * self._rated_kw)):
+                level_kw = round(self._most_free_kw, 3) if self._most_free_kw >= dark_kw else math.inf
             kw = min(limit_kw, level_kw)
         self.kw, self.problem = level_kw, _HELD_LOW if kw < limit_kw - FLAT * self._rated_kw else ""
         return kw
