@@ -4,7 +4,7 @@
 
 **Cause.** The command is bounded by the roof's last free output. In the dark that is 0, so the bound was dropped.
 
-**Fix.** It is then the most that the roof has given by itself since the box started.
+**Fix.** It is then the most that the roof has given by itself since the box started. That is a loose bound, since it includes the home's highest load.
 
 **Left open.** A box that has seen no sun since it started, and a home whose load falls under the command. No register shows the export limit, so these have two histories with the same readings.
 

@@ -75,7 +75,7 @@ The record has no new field. `WMax` itself remembers the limit: a start does not
 | With `VAMax` holding the output while `WMax` moves, so that nothing dips | Not built. It binds the vars meanwhile, and costs two more writes |
 | The inverter's own rate of rise, `WGra` or `WRmp` | Not built. No mock has it, so nothing could test it |
 
-A derate's stairs count as one write. A limit's count until 17 are spent, so that no flight takes the caps from derates. At worst, with a new limit without an end every 5 minutes, that is one fall and one flight in 6 hours.
+A derate's stairs count as one write. A limit's count as three. At first each counted, and on real boxes one resume then left no write for the next limit. At worst, with a new limit without an end every 5 minutes, there is one fall and one flight in 4 hours: 11,000 writes a year with four stairs, and 22,000 with nine.
 
 ### A higher limit that has an end
 
@@ -90,7 +90,20 @@ A derate's stairs count as one write. A limit's count until 17 are spent, so tha
 
 The model in `tests/agent/test_power_cap.py` passed, and the bench still found two steps in one poll: a command ended, and a stair followed 7 ms later. A stair now waits two polls after any command.
 
-MEASURED
+### Measured
+
+One run of four real boxes beside mocks of both series, with a ramp of 500 W/s, which allows 1,000 W in 2 s. They were engaged, and one was derated, under fdd8c023, and then upgraded.
+
+| step | by default: s, most W in 2 s, writes | with `no_export_limit` |
+|---|---|---|
+| a standing limit of 30%, from 5,400 to 1,800 W | 9, 980, 1 | 9, 979, 1 |
+| 60% for 20 s | stays at 1,800 W | 8, 969, 1 |
+| the box killed, and then started, the default one on an empty disk | stays, no write | stays, no write |
+| resumed | 17, 501, 9 | at most 17, 994, 1 |
+| a derating to half ended | 16, 500, 11 | 9, 976, 5 |
+
+The writes of a derating include `VAMax` and the curve.
+
 ## What was not mended
 
 These were weighed again, and nothing was built.

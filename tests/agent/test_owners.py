@@ -191,6 +191,7 @@ def test_a_cut_of_an_earlier_release_keeps_its_limit(box):
 
 def test_a_cut_in_the_dark_keeps_to_the_most_that_the_roof_gave_by_day(box):
     box = by_default(box, "FIMER", own_limit_w=2000)
+    box.restart()  # the first start saw the roof before its export limit had taken hold
     box.drive(0, 0, after(1))
     box.bench.sun = 0
     box.drive(0, 0, lambda: box.driver.reading.p_kw < 0.02)

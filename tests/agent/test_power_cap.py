@@ -35,7 +35,7 @@ class CappedHome(Home):
         self.poll()
         self._wanted = [*self._wanted[1 - NOTING_POLLS :], next_kw := self._next_kw(before_kw)]
         if self._wanted == [next_kw] * NOTING_POLLS and next_kw != self.stored_kw:
-            self.spent += cap.is_rationed(self.spent)
+            self.spent += cap.count_write(self.spent)
             self.stored_kw, self.writes = next_kw, self.writes + 1
         return abs(self.kw - before_kw)
 
@@ -77,3 +77,12 @@ def test_no_stream_of_limits_passes_the_ramp_the_ration_or_a_limit_that_was_prom
                 assert home.cap.is_stuck_low, seed
             if limited == Limited():
                 assert home.stored_kw == RATED_KW, seed
+
+
+def test_by_default_the_stairs_up_from_one_limit_leave_writes_for_the_next(monkeypatch):
+    home = CappedHome(may_command=False)
+    monkeypatch.setattr(time, "monotonic", lambda: home.second)
+    for share in (0.1, 1) * 4:
+        for _ in range(40):
+            home.second_under(Limited(share, share))
+        assert home.stored_kw == RATED_KW * share

@@ -1,5 +1,6 @@
 """What a box answers when it is given a limit."""
 
+import math
 from dataclasses import replace
 
 import pytest
@@ -7,10 +8,14 @@ from drill_agents import Street
 from orders.test_order_facts import KEY
 from rigs.drills.agent_links import LinkedStreet
 
+from fairvolt.agent.controller import AgentNode
+from fairvolt.agent.power_cap import Roof
+from fairvolt.agent.set_points import NO_SPILL
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.host.order_desk import parse_orders
 from fairvolt.operator.giving import Giving
+from fairvolt.operator.order_commands import answer_lines
 from fairvolt.units import SOLAR
 from fairvolt.wire.zones import Zone
 
@@ -43,6 +48,19 @@ def give(street, kind, **fields):
 def test_a_box_that_only_watches_is_named_as_one_that_cannot_follow(street):
     answer = give(street, "limit", id="usual", share=0.4, standing=True)
     assert answer["cannot_limit"] == answer["only_watch"] == [f"{box}" for box in range(BOXES)]
+    assert f"Held by 0 of {BOXES} controllers." in answer_lines("F", {"standing": True}, answer, "")
+
+
+def test_it_names_a_roof_that_does_not_store_a_limit_or_stays_below_it(street, monkeypatch):
+    monkeypatch.setattr(AgentNode, "_drives", True)
+    driver = street.latest[0]._driver
+    driver.why_no_spill = NO_SPILL
+    driver.standby.power_cap.next_w(Roof(5, 5000, 5000, 1, 0, 0, math.inf, False, 0))
+    answer = give(street, "limit", id="usual", share=0.4, standing=True)
+    assert (answer["cannot_limit"], answer["not_stored"]) == ([], ["1", "2", "3", "4"])
+    driver.standby.power_cap.next_w(Roof(5, 5000, 2000, 1, 0, 0, math.inf, False, 1))
+    higher, lower = (give(street, "limit", id=f"{share}", share=share, for_s=60) for share in (0.6, 0.2))
+    assert (higher["cannot_limit"], higher["held_lower"], lower["cannot_limit"]) == ([], ["0"], ["0"])
 
 
 def test_a_box_that_holds_no_limit_takes_a_shifted_one_only_if_it_is_passed_on(street):

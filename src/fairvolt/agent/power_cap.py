@@ -20,8 +20,9 @@ from fairvolt.control.registry.rating import METER_SHARE
 
 # Of the spare writes, of which the rest are kept for derates and pauses. A limit lowers it while fewer are spent than
 # the first, and raises it while fewer are than the second.
-FALLING_WRITES, RISING_WRITES = 12, 18
+FALLING_WRITES, RISING_WRITES = 14, 18
 
+_RATIONED_STAIRS = 2  # of a flight, or the end of one limit would leave no write for the next
 _ROUNDING = 1.01
 _SETTLING_LAGS = 3
 _STUCK_S = 10.0
@@ -64,7 +65,7 @@ class PowerCap:
         self.stored_kw = math.inf  # as it shows
         self.hold_kw = math.inf  # to which a command must bring the output, or keep it, for the next write
         self.holds_limit = False  # it is below the rating's for an export limit, or on its way up from there
-        self.is_on_stairs = False
+        self.is_on_stairs, self._stairs = False, 0
         self._roof: Roof | None = None
         self._bound_s, self._commanded_s, self._low_s = -math.inf, -math.inf, math.inf
 
@@ -122,11 +123,11 @@ class PowerCap:
         """For an earlier limit than the one in force."""
         return time.monotonic() > self._low_s + _STUCK_S
 
-    def is_rationed(self, spent_writes: int) -> bool:
+    def count_write(self, spent_writes: int) -> bool:
         """Whether the next write counts against the spare ones. No flight of stairs may leave a derate without."""
-        if self.is_on_stairs:
-            return self.holds_limit and spent_writes < RISING_WRITES - 1
-        return True
+        self._stairs = self._stairs + 1 if self.is_on_stairs else 0
+        is_rationed = self.holds_limit and self._stairs <= _RATIONED_STAIRS and spent_writes < RISING_WRITES - 1
+        return is_rationed or not self.is_on_stairs
 
     def _aim_w(self, roof: Roof) -> float:
         """A limit that has an end moves it only to make way for a command that holds a higher one."""

@@ -421,7 +421,7 @@ class Standby:
 
     def _write(self, unit: Unit, changes: list[_Change]) -> None:
         now_s, self._noted, writes = time.monotonic(), None, unit.registers.setting_writes
-        is_rationed, is_taken = self.power_cap.is_rationed(self._spent_writes), False
+        is_rationed, is_taken = self.power_cap.count_write(self._spent_writes), False
         if unit.curve and changes[0].point == unit.curve.point:
             self.holds_off, is_rationed = False, True  # that would undo an adoption
         try:

@@ -290,6 +290,7 @@ class Giving:
             answer |= {key: flagged(key) for key in ("ramping_down", "winding_down")}
         if self.fields["order"] == "limit":
             answer["cannot_limit"] = flagged("cannot_limit")
+            answer |= {key: names for key in ("not_stored", "held_lower") if (names := flagged(key))}
             answer |= {"only_watch": watching} if (watching := flagged("only_watches")) else {}
         if "for_s" in self.fields or "in_s" in self.fields:
             wrong = (reply for reply in replies if reply.get("devices") and not self._is_on_time(reply))

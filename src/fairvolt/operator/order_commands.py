@@ -44,6 +44,8 @@ _LISTS = {
     "ramping_down": "Still ramping to neutral",
     "winding_down": "Still winding their vars down, for up to 3 minutes",
     "cannot_limit": "Not limited, and `fairvolt status` of each says why",
+    "not_stored": "Limited only while their boxes run, since their inverters do not store it",
+    "held_lower": "Held at the lower limit that their inverters store",
     "wrong_clock": "Their clocks differ from this one, so it may end early or late on",
 }
 
@@ -211,7 +213,8 @@ def answer_lines(zone: str, fields: Json, answer: Json, again: str) -> list[str]
     in_s = answer["orders"][0].get("in_s")
     held = "Kept for later by" if in_s else "Held by" if fields.get("standing") else "In force on"
     start = f" It begins in {in_s:,.0f} s." if in_s else ""
-    lines.append(f"{held} {len(answer['in_force']):,} of {bound:,} controllers.{start}")
+    keeping = {*answer["in_force"]}.difference(answer.get("cannot_limit", ()))
+    lines.append(f"{held} {len(keeping):,} of {bound:,} controllers.{start}")
     unreached = {*answer.get("unreached", ())}
     named = answer | {"no_answer": [name for name in answer["no_answer"] if name not in unreached]}
     lines += [f"{title}: {_listed(named[key])}" for key, title in _LISTS.items() if named.get(key)]
