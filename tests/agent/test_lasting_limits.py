@@ -166,3 +166,15 @@ def test_a_retirement_takes_it_out(box):
     settles(box, 2, 2)
     change(box, 1, enrolled=False)
     assert stored_kw(box) == whole
+
+
+def test_by_default_no_command_stays_for_one_that_the_inverter_refuses_to_store(box):
+    box = engaged(box, MODERN, SOLAR_ROW, **BY_DEFAULT)
+    box.server.quirks = MODERN._replace(fixed_caps=True)
+    limit(box, 0.4)
+    box.drive(0, -1, lambda: box.written("WMax")[-1] == 2000)
+    box.drive(0, -1, lambda: box.gives(4, -1)() and not is_commanded(box), limit_s=5)
+    sent = len(box.written("WMaxLimPct"))
+    box.drive(0, -1, after(4))
+    assert len(box.written("WMaxLimPct")) == sent
+    assert not box.driver.keeps_to(0.4) and not box.driver.standby.power_cap.will_hold(0.4)

@@ -65,6 +65,7 @@ class PowerCap:
         self.stored_kw = math.inf  # as it shows
         self.hold_kw = math.inf  # to which a command must bring the output, or keep it, for the next write
         self.holds_limit = False  # it is below the rating's for an export limit, or on its way up from there
+        self.is_falling = False  # for a limit, once the output is there
         self.is_on_stairs, self._stairs = False, 0
         self._roof: Roof | None = None
         self._bound_s, self._commanded_s, self._low_s = -math.inf, -math.inf, math.inf
@@ -84,11 +85,11 @@ class PowerCap:
             self._commanded_s = now_s
         self._roof, self.stored_kw = roof, shown_w / 1000
         aim_w = self._aim_w(roof)
-        self.hold_kw, self.is_on_stairs = math.inf, False
+        self.hold_kw, self.is_on_stairs, self.is_falling = math.inf, False, False
         if is_same_cap(aim_w, shown_w) or (aim_w < shown_w and aim_w == roof.rated_w):  # a derate has its own ramp
             return aim_w
         if aim_w < shown_w:
-            self.hold_kw = math.inf if roof.is_stuck else aim_w / 1000
+            self.hold_kw, self.is_falling = math.inf if roof.is_stuck else aim_w / 1000, True
             is_there = roof.output_kw <= aim_w / 1000 + self._step_kw or roof.commanded_kw <= _ROUNDING * aim_w / 1000
             return aim_w if is_there else min(shown_w, roof.rated_w)
         self.hold_kw = self.stored_kw if roof.may_command else math.inf

@@ -180,7 +180,7 @@ class Standby:
             else:
                 self._curve_agrees, self._lease, self._look_s = allowed, lease, time.monotonic() + _LOOK_EVERY_S
         if not changes:
-            self.problem, self._noted = "", None
+            self.problem, self._noted = self.problem * self.power_cap.is_falling, None
             if is_noted:
                 self._note_rest(unit)
         elif is_noted and self._retry.is_due and not is_ramping:
