@@ -31,6 +31,7 @@ def timed_work():
 
         work.add(rank, job())
 
+    add.clock = clock
     return work, add, done
 
 
@@ -56,6 +57,16 @@ def test_readers_pay_for_their_overruns_and_orders_do_not():
     add(Rank.ORDER, "o", 1)
     work.do(SPARE_S)
     assert done[5:] == ["o"]
+
+
+def test_orders_keep_their_share_of_the_time_when_ticks_are_slow_and_readers_do_not():
+    work, add, done = timed_work()
+    for rank in (Rank.PAUSE, Rank.READING):
+        add(rank, rank.name, 6)
+    for _ in range(2):
+        add.clock.s += 0.5
+        work.do(SPARE_S)
+    assert done == ["PAUSE"] * 6
 
 
 @pytest.mark.parametrize("rank", Rank)

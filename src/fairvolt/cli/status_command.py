@@ -4,8 +4,10 @@ import argparse
 import json
 import sys
 import time
+from functools import partial
 
 from fairvolt.errors import InputError
+from fairvolt.memory import rare_collections
 from fairvolt.operator.commands import (
     add_options,
     check_timeout,
@@ -56,6 +58,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     )
 
 
+@rare_collections()  # a whole fleet's statuses are millions of objects
 def main(args: argparse.Namespace) -> int:
     from fairvolt.operator.client import insist
 
@@ -65,7 +68,7 @@ def main(args: argparse.Namespace) -> int:
     client = connect(args)
     if args.all:
         states = client.all_statuses(time.monotonic() + args.timeout)
-        code = code_of_whole(client.why_not_all(), show(args, states.items(), _describe))
+        code = code_of_whole(client.why_not_all(), show(args, states.items(), partial(_describe, texts={})))
         if not client.listed_all:
             print("Installed devices may be missing: a grid process cannot list them.", file=sys.stderr)
             return code or _TRY_AGAIN_EXIT
@@ -112,10 +115,14 @@ def _describe_zone(zone: Json) -> str:
     return "; ".join(["{zone}: {state}", "{measured:,} of {devices:,} measured", *parts]).format(**zone)
 
 
-def _describe(state: Json) -> str:
+def _describe(state: Json, texts: dict[int, list[str]] | None = None) -> str:
+    """`texts` are those of lists of orders that many states share."""
+    texts, orders = {} if texts is None else texts, state.get("orders", ())
+    if id(orders) not in texts:
+        texts[id(orders)] = [*map(describe_order, orders)]
     of_agent = [state[name] for name in ("mode", "problem") if state.get(name)]
     of_agent += [f"a limit or derating withholds up to {state['withheld_kw']:.2f} kW"] if "withheld_kw" in state else []
-    return "; ".join([_describe_controller(state), *of_agent, *map(describe_order, state.get("orders", ()))])
+    return "; ".join([_describe_controller(state), *of_agent, *texts[id(orders)]])
 
 
 def _describe_controller(state: Json) -> str:

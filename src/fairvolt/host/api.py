@@ -4,7 +4,7 @@ import json
 import queue
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import partial
@@ -16,6 +16,7 @@ from fairvolt.control.facts.fact import NO_ZONE
 from fairvolt.control.registry.records import Request
 from fairvolt.host.admission import Admission
 from fairvolt.host.api_messages import (
+    ALL_BRIEFLY,
     DEVICES_PATH,
     ORDERS_PATH,
     REQUESTS_PATH,
@@ -144,6 +145,10 @@ class HostApi:
         assert self._node
         return {"device": device[0], **self._node.status(device[1])}
 
+    def _listed_status(self, firsts: dict[Hashable, str], device: tuple[str, int]) -> Json:
+        assert self._node
+        return {"device": device[0], **self._node.listed_status(device[1], firsts, device[0])}
+
     def _telling_status(self, device: int, future: Future[Json]) -> Iterator[None]:
         if self._node and future.set_running_or_notify_cancel():
             future.set_result(self._node.status(device))
@@ -187,6 +192,8 @@ class HostApi:
             return reply
         if message is None and path == DEVICES_PATH:
             return self._list("devices", Rank.READING, self._named_status, [*self._names.copy().items()])
+        if message == ALL_BRIEFLY and path == DEVICES_PATH:
+            return self._list("devices", Rank.READING, partial(self._listed_status, {}), [*self._names.copy().items()])
         if message is not None and path == ORDERS_PATH and "zones" in message:
             requests = parse_zones(message)
             rank = min(map(_rank_of, requests), default=Rank.READING)

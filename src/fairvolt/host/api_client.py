@@ -102,7 +102,9 @@ class Access:
 def fetch(address: Address, access: Access, path: str, body: bytes | None, timeout_s: float) -> tuple[int, bytes]:
     """It follows no redirect."""
     with access.response(address, path, body, timeout_s) as response:
-        return response.status, response.read(_ANSWER_LIMIT_BYTES)
+        if len(text := response.read(_ANSWER_LIMIT_BYTES + 1)) > _ANSWER_LIMIT_BYTES:
+            raise ValueError(f"its answer is over the limit of {_ANSWER_LIMIT_BYTES >> 20} MiB; ask about less at once")
+        return response.status, text
 
 
 def call(

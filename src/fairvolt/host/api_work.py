@@ -9,6 +9,7 @@ from enum import IntEnum
 from typing import Any
 
 _MOST_DEBT_S = 0.2  # a longer step was frozen, not busy
+_ORDERS_SHARE, _LONGEST_TICK_S = 0.15, 1.0  # of the time, however long an overloaded host's ticks take
 _GATHERING_S = 0.25  # so that a long answer leaves in few parts
 
 
@@ -25,6 +26,7 @@ class Work:
     def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
         self._jobs, self._clock = [deque[Iterator[None]]() for _ in Rank], clock
         self._orders_debt_s = self._readers_debt_s = 0.0
+        self._rested_s = clock()
 
     def add(self, rank: Rank, job: Iterator[None]) -> None:
         self._jobs[rank].append(job)
@@ -34,9 +36,11 @@ class Work:
 
     def do(self, spare_s: float) -> None:
         """A step cannot be cut short, so later ticks pay for one that overruns. Orders never pay for a reader's."""
-        left_s = self._do(spare_s - self._orders_debt_s, Rank.PAUSE, Rank.ORDER, Rank.DRAFTING)
+        more_s = max(_ORDERS_SHARE * min(self._clock() - self._rested_s, _LONGEST_TICK_S) - spare_s, 0)
+        left_s = self._do(spare_s + more_s - self._orders_debt_s, Rank.PAUSE, Rank.ORDER, Rank.DRAFTING)
         self._orders_debt_s = _debt_s(left_s)
-        self._readers_debt_s = _debt_s(self._do(max(left_s, 0) - self._readers_debt_s, Rank.READING))
+        self._readers_debt_s = _debt_s(self._do(max(left_s - more_s, 0) - self._readers_debt_s, Rank.READING))
+        self._rested_s = self._clock()
 
     def _do(self, spare_s: float, *ranks: Rank) -> float:
         """Returns the time that is left."""

@@ -1,6 +1,6 @@
 """A node joined to a radio and a disk. This is all that a real host needs around the pure step."""
 
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, Protocol
 
@@ -219,7 +219,20 @@ class HostedNode:
             self._grow(*grown)
 
     def status(self, device: int) -> dict[str, Any]:
-        status = with_bylines(self.core.status(device, self.up_to_date), self.core, device)
+        return self._completed(with_bylines(self.core.status(device, self.up_to_date), self.core, device), device)
+
+    def listed_status(self, device: int, firsts: dict[Hashable, str], name: str) -> dict[str, Any]:
+        """In place of `orders`, it may name an earlier device of its list that had the same in this tick."""
+        core = self.core
+        likeness = self._tick, core.facts.likeness(device), core.orders.likeness(device)
+        if likeness in firsts:
+            status = core.status(device, self.up_to_date, with_orders=False)
+            return self._completed(status, device) | {"orders_as": firsts[likeness]}
+        if "orders" in (status := self.status(device)):
+            firsts[likeness] = name
+        return status
+
+    def _completed(self, status: dict[str, Any], device: int) -> dict[str, Any]:
         if (
             "version" in status
             and (depths := self._limit_depths()) is not None

@@ -15,7 +15,15 @@ from urllib.parse import quote
 from fairvolt.errors import InputError
 from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import call, call_about
-from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH, WAIT_S, without_focus
+from fairvolt.host.api_messages import (
+    ALL_BRIEFLY,
+    DEVICES_PATH,
+    INSTALL_PATH,
+    ORDERS_PATH,
+    REQUESTS_PATH,
+    WAIT_S,
+    without_focus,
+)
 from fairvolt.host.directory import Directory, Found, NotKnownYet, Unclear, look_up
 from fairvolt.host.mesh_access import MeshAccess
 from fairvolt.keys.machine import Machine
@@ -168,7 +176,7 @@ class Client:
             return {"hosts": hosts} if self.listed_all else {"hosts": hosts, "status": "retry"}
 
         def listing(host: int) -> Json:
-            answer = self._call(self._addresses.hosts[host], DEVICES_PATH)[1]
+            answer = self._statuses_on(self._addresses.hosts[host])
             due = {name for name, at in installed.result()["hosts"].items() if at == host}
             is_short = "devices" in answer and due.difference(state["device"] for state in answer["devices"])
             return answer | _NOT_TAKEN_IN if is_short else answer
@@ -185,6 +193,17 @@ class Client:
             listings = dict(zip(self.hosts, answers, strict=True))
         states = {name: why_unlisted(at) for name, at in (self._host_of | installed.result()["hosts"]).items()}
         return states | {state["device"]: state for each in listings.values() for state in each.get("devices", ())}
+
+    def _statuses_on(self, address: tuple[str, int]) -> Json:
+        """Devices with the same orders share one list of them."""
+        code, answer = self._call(address, DEVICES_PATH, None if self.has_agents else ALL_BRIEFLY)
+        if code in (HTTPStatus.BAD_REQUEST, HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND):  # as an earlier release does
+            return self._call(address, DEVICES_PATH)[1]
+        orders = {state["device"]: state["orders"] for state in answer.get("devices", ()) if "orders" in state}
+        for state in answer.get("devices", ()) if orders else ():
+            if "orders_as" in state:
+                state["orders"] = orders[state.pop("orders_as")]
+        return answer
 
     def _present_boxes(self) -> dict[int, Machine]:
         return {at: box for at, box in enumerate(self._cluster.machines()) if at not in self._absent}

@@ -26,7 +26,7 @@ _WITH_UNIT = re.compile(r"(.+?)_?[(\[](.{1,12})[)\]]")
 _USUAL_EXTRA = "customer"  # as in `Customer (name)`
 _LONG_NAME = 7
 _HEADER_WITHIN_ROWS = 30
-_HEADER_WITHIN_CHARACTERS = 100_000
+_HEADER_WITHIN_CHARACTERS = _LONGEST_LINE = 100_000
 
 
 @dataclass(frozen=True)
@@ -58,6 +58,7 @@ def read_cells(
     too_long = InputError(f"{path}: more than the limit of {max_rows:,} rows")
     if text.count("\n") > max_rows + _HEADER_WITHIN_ROWS:
         raise too_long
+    _refuse_long_lines(path, text)
     header = _find_header(text, {*required, *optional, *others})
     _check_header(path, header, required, [*optional, *(name for name in others if name in header.names)])
     body = text[header.end :].rstrip("\n") + "\n"
@@ -88,6 +89,15 @@ def column_name(cell: str) -> str:
 def column_names(path: Path, known: set[str]) -> list[str]:
     """Those of the header, as `read_cells` spells them. Empty if no row near the top has a known name."""
     return [name for name in _find_header(read_text(path, MAX_CSV_BYTES), known).names if name]
+
+
+def _refuse_long_lines(path: Path, text: str) -> None:
+    start = 0
+    while len(text) - start > _LONGEST_LINE:
+        if (end := text.rfind("\n", start, start + _LONGEST_LINE + 1)) < 0:
+            line = text.count("\n", 0, start) + 1
+            raise InputError(f"{path}, line {line}: longer than the limit of {_LONGEST_LINE:,} characters")
+        start = end + 1
 
 
 def _parse(body: str, header: _Header, wanted: list[str]) -> pa.Table:

@@ -19,7 +19,8 @@ Address = tuple[str, int]
 LOOPBACK = "127.0.0.1"
 HOST_PORT = 7400
 GRID_PORT = 7399
-MOST_HOSTS = 50_000
+MOST_HOSTS = 50_000  # or boxes
+MOST_STORES = 2**14  # hosts of a grid process, which each keep a store. A disk's keys have room for no more
 NOT_THERE_YET = errno.EADDRNOTAVAIL, errno.ENODEV  # an address or an interface, as early in a boot
 # Below the ports that the kernel hands out, so a dead host's port stays free. Tests that run side by side each name
 # a share to take first, since a port is reserved for only a minute. journal/decisions/steady-tests.md
@@ -33,6 +34,8 @@ class Addresses:
     spare: frozenset[int] = frozenset()  # hosts that have no devices, and only keep their numbers
 
     def __post_init__(self) -> None:
+        if self.grids:
+            require_room_for(len(self.hosts))
         seen = set()
         for address in self.hosts + self.grids:
             if address in seen:
@@ -52,6 +55,11 @@ class Addresses:
         lines = [("grid", address) for address in self.grids]
         lines += [("drained" if number in self.spare else "host", address) for number, address in enumerate(self.hosts)]
         return "".join(f"{role} {address_text(address)}\n" for role, address in lines)
+
+
+def require_room_for(hosts: int) -> None:
+    if hosts > MOST_STORES:
+        raise InputError(f"hosts: a cluster can have at most {MOST_STORES:,}, with those drained, not {hosts:,}")
 
 
 def grid_number(index: int) -> int:
@@ -181,6 +189,7 @@ def own_address(address: Address) -> Address:
 def loopback_addresses(hosts: int, grids: int) -> Addresses:
     """Ports of this machine that are free now, for UDP and TCP. No other call gets them for a minute."""
     free: list[Address] = []
+    require_room_for(hosts * bool(grids))
     own = range(*map(int, os.environ.get(PORTS_VARIABLE, "0").split(":")))
     for port in random.sample(own, len(own)) + random.sample(FREE_PORTS, len(FREE_PORTS)):
         with socket.socket(type=socket.SOCK_DGRAM) as udp, socket.socket() as tcp:

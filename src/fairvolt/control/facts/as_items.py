@@ -14,7 +14,7 @@ from fairvolt.control.registry.records import Entry
 from fairvolt.store.items import Item, Key, decoded_items
 from fairvolt.store.writes import Write
 
-_FIRST_HOLDER, _SHELVES, _HOSTS = 0x8000_0000, 2**16, 2**14
+_FIRST_HOLDER, _SHELVES, _HOSTS = 0x8000_0000, 2**16, 2**14  # `prepare` refuses more hosts
 _ROW_FORMAT, _CHECK_BYTES = b"\xf1", 4  # no record begins so, and no controller's fact
 _CACHED = 2**15
 

@@ -159,15 +159,17 @@ class Orders:
         orders = *self.in_force(device), *presumed_orders(self._doubts.presumed(device))
         return max((order.soc for order in orders if order.kind == OrderKind.RESERVE), default=0.0)
 
-    def described(self, device: int) -> dict[str, Any]:
+    def described(self, device: int, with_orders: bool = True) -> dict[str, Any]:
+        presumes = presumed_orders(self._doubts.starts.get(device, 0)) or self._doubts.presumed_depth(device)
+        problem = {"problem": _LIMITED_IN_DOUBT} if presumes else {}
+        problem |= {"problem": _IN_DOUBT} if self.why_idle(device) == Why.WAITING else {}
+        if not with_orders:
+            return problem
         left_s = {order: (tick - self._tick) / TICKS_PER_S for order, tick in self._end_ticks.get(device, {}).items()}
         orders = [
             order.described() | {"left_s": left_s.get(order) if order.length_ticks else None}
             for order in self.in_force(device)
         ] + self.export_limits.described(device)
-        presumes = presumed_orders(self._doubts.starts.get(device, 0)) or self._doubts.presumed_depth(device)
-        problem = {"problem": _LIMITED_IN_DOUBT} if presumes else {}
-        problem |= {"problem": _IN_DOUBT} if self.why_idle(device) == Why.WAITING else {}
         return {"orders": orders, **problem} if orders else problem
 
     def step(
