@@ -121,8 +121,10 @@ class Client:
 
         def neighbors_of(at: int) -> list[int] | None:
             with suppress(InputError):
-                if keys.credential_path(box := boxes()[at]).exists():  # a person's folder has no box's file
-                    return [places()[each] for each in keys.neighbors(box) if each in places()]
+                has_file = keys.credential_path(box := boxes()[at]).exists()  # a person's folder has none
+                ids = keys.neighbors(box) if has_file else self._plan.get("neighbors", {}).get(str(box.number))
+                if ids is not None:
+                    return [places()[each] for each in ids if each in places()]
             return None
 
         return Roster(self._host_of, neighbors_of, may_run_0_3="probe_reaches" not in self._plan)  # 0.4.0 added it
