@@ -90,6 +90,8 @@ A derate's stairs count as one write. A limit's count as three. At first each co
 
 The model in `tests/agent/test_power_cap.py` passed, and the bench still found two steps in one poll: a command ended, and a stair followed 7 ms later. A stair now waits two polls after any command.
 
+And an inverter that refused the write was ramped down again after each refusal, since that was forgotten as soon as the output had risen.
+
 ### Measured
 
 One run of four real boxes beside mocks of both series, with a ramp of 500 W/s, which allows 1,000 W in 2 s. They were engaged, and one was derated, under fdd8c023, and then upgraded.
