@@ -24,7 +24,7 @@ from fairvolt.control.facts.fact import (
 )
 from fairvolt.control.facts.holder import Holder, latest_among
 from fairvolt.control.facts.holding import Change, Holding, Offer, offer_of
-from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
+from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts, whole_facts_in
 from fairvolt.control.facts.saving import Saving
 from fairvolt.control.frames import Delivery, Mail, addressees
 from fairvolt.control.mesh.airtime import is_crowded
@@ -215,10 +215,9 @@ class Facts:
         if self._handed:
             self._asking.note_news(self._ids.searchsorted(np.array(self._handed, np.uint32)), self._tick)
             self._handed = []
-        if letters := [(row, mail) for row, mail in heard.mail if is_about_facts(mail.body)]:
-            heard = heard._replace(mail=[each for each in heard.mail if not is_about_facts(each[1].body)])
-            for row, mail in dict.fromkeys(letters):
-                self._read(row, mail)
+        if bodies := {*filter(is_about_facts, {mail.body for _, mail in heard.mail})}:
+            self._read_all([each for each in heard.mail if each[1].body in bodies])
+            heard = heard._replace(mail=[each for each in heard.mail if each[1].body not in bodies])
         if self._holders or not (every(plain := heard.sent["to"] == NOBODY) or every(plain[heard.index])):
             self._compare(heard)
             heard = heard._replace(sent=copied(heard.sent))
@@ -249,6 +248,17 @@ class Facts:
     def take_mail(self) -> list[Mail]:
         mail, self._mail = self._mail, []
         return mail
+
+    def _read_all(self, letters: Sequence[tuple[int, Mail]]) -> None:
+        """Most who hear news of a switch have it already. That is found out once for all who hold the same."""
+        old_news, ids, holders = set[tuple[Holding, bytes]](), self._ids.data, self._holders
+        for row, mail in dict.fromkeys(letters):
+            if (holder := holders.get(ids[row])) and (holder.holding, mail.body) in old_news and not holder.has_letters:
+                continue
+            self._read(row, mail)
+            held, facts = (holding := holders[ids[row]].holding).unsigned, whole_facts_in(mail.body)
+            if facts and all(held.get(fact.key) == fact for fact in facts):
+                old_news.add((holding, mail.body))
 
     def _read(self, row: int, mail: Mail) -> None:
         holder = self._holder(row)

@@ -70,8 +70,8 @@ def _parity(parts: Iterable[bytes]) -> bytes:
 
 
 @lru_cache(maxsize=1024)  # a whole crowd hears each letter
-def _whole_facts_in(body: bytes) -> list[Fact]:
-    return list(decoded(body[1:]))
+def whole_facts_in(body: bytes) -> list[Fact]:
+    return list(decoded(body[1:])) if body[:1] == _FACTS else []
 
 
 class Reader:
@@ -82,7 +82,7 @@ class Reader:
 
     def facts_in(self, body: bytes) -> Sequence[Fact]:
         if body[:1] == _FACTS:
-            return _whole_facts_in(body)
+            return whole_facts_in(body)
         if body[:1] != _PART or len(body) < _PART_HEAD.size:
             return []
         _, checksum, index, count = _PART_HEAD.unpack_from(body)

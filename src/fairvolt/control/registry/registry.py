@@ -4,6 +4,7 @@ A quiet tick is a few compiled loops. Only a row with something in flight is ste
 """
 
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
@@ -11,6 +12,7 @@ import numpy as np
 from fairvolt.control.batch.rows import every
 from fairvolt.control.controllers import Outcome, Standing
 from fairvolt.control.frames import Mail
+from fairvolt.control.registry.budget import Budget
 from fairvolt.control.registry.columns import Columns
 from fairvolt.control.registry.epochs import Epochs
 from fairvolt.control.registry.links import LinksByNeighbor
@@ -33,6 +35,8 @@ from fairvolt.units import TICK_S, Array
 
 _STILL_S = 2.0
 _REFILLS_PER_TICK = 200  # copies
+# A host's checks by radio: in each round, and saved up at most. One may flood two hops seven times, and find nobody.
+_CALLS_BUDGET = 0.5, 64
 
 
 class Registry:
@@ -44,6 +48,7 @@ class Registry:
         self._timers = BackgroundTimers(seed)
         self._orphans, self._restarts = Orphans(), Restarts()
         self._stocktaking, self._steps = Stocktaking(), 0
+        self._calls = Budget(*_CALLS_BUDGET)
         self._owners: dict[int, RecordOwner] = {}  # by device id, as is all that outlives a change of rows
         self._busy: set[int] = set()
         self._answers: list[Answer] = []
@@ -145,7 +150,9 @@ class Registry:
         if changes := self.epochs.observe(measured, fresh):
             self._release(changes.lost, "a later start of this controller has taken over")
             self._begin(changes.granted, measured)
-        for row in self.columns.behind(measured, fresh, self.epochs.held):
+        behind = self.columns.behind(measured, fresh, self.epochs.held)
+        behind_on = Counter(self._placement.hosts[behind].tolist())
+        for row in behind:
             version = int(measured["version"][row])
             owner = self._owner(row)
             was_starting = owner.committing is None
@@ -153,7 +160,7 @@ class Registry:
             self.columns.version[row] = version
             device = int(self._ids[row])
             self._busy.add(device)
-            self._timers.check_soon(tick, device)
+            self._timers.check_soon(tick, device, behind_on[self._placement.hosts.item(row)] if was_starting else 1)
             if owner.record and not was_starting:
                 placement = self._placement
                 self._send_to_neighbors(placement.hosts.item(row), owner.record, placement.other_neighbor_hosts(row))
@@ -188,6 +195,7 @@ class Registry:
             for device in self._timers.checks(self._tick, self.transport.check_gap_ticks):
                 self._check_copies(device)
         elif self._steps % ROUND_TICKS == 0:
+            self._calls.refill()
             self._restock()
             self._take_stock()
         for device in sorted(self._busy):
@@ -277,7 +285,7 @@ class Registry:
             if message.host in self._placement.backup_hosts(to_host):  # the next disk may go before any check is due
                 self._timers.refills += ((message.host, device) for device in changed)
             for device in changed:
-                self._doubt_copies(device)
+                self._doubt_copies(device, len(changed))
             self.transport.send_to_host(message.host, message.answer(MessageType.LOSS_HEARD, to_host))
         elif message.kind == MessageType.LOSS_HEARD:
             self._restarts.hear(to_host, message.host)
@@ -309,11 +317,11 @@ class Registry:
         if self.replicas.has_all_pages(fetch.device) and not is_down:
             self.transport.send_to_host(fetch.host, fetch.answer(MessageType.NOT_HELD, host))
 
-    def _doubt_copies(self, device: int) -> None:
+    def _doubt_copies(self, device: int, among: int = 1) -> None:
         """A holder may have lost them."""
         if (owner := self._owners.get(device)) and self.columns.version[self._row(device)]:
             owner.upkeep.pages_in_doubt = True
-            self._timers.check_soon(self._tick, device)
+            self._timers.check_soon(self._tick, device, among)
 
     def _serve(self, holder: int, host: int, message: Message) -> None:
         self.replicas.serve(holder, host, message)
@@ -347,7 +355,7 @@ class Registry:
         """Two rounds early, so that a controller that must then call for itself does so no later than is due."""
         stocks, placement = [], self._placement
         for device in self._timers.checks(self._tick, self.transport.check_gap_ticks, 2 * ROUND_TICKS):
-            if not ((owner := self._owners.get(device)) and (record := owner.counted_record)):
+            if not ((owner := self._owners.get(device)) and (record := self._to_list(owner, device))):
                 self._check_copies(device)
             elif self.epochs.held[row := self._row(device)]:
                 host = placement.hosts.item(row)
@@ -361,6 +369,12 @@ class Registry:
         for to_host, listing in self._stocktaking.begin(self._tick, stocks):
             self.transport.send_to_host(to_host, listing)
 
+    def _to_list(self, owner: RecordOwner, device: int) -> DeviceRecord | None:
+        """A controller that has yet to count its copies does so itself, while its host can afford that."""
+        if not (owner.record and owner.record.version and owner.upkeep.uncounted):
+            return owner.counted_record
+        return None if self._calls.spend(self._placement.hosts.item(self._row(device)), 1) else owner.record
+
     def _restock(self) -> None:
         for stock, has_enough, lacking in self._stocktaking.findings(self._placement.other_copies):
             if (has_enough and not lacking) or not self.epochs.held[self._row(stock.device)]:
@@ -368,9 +382,13 @@ class Registry:
             owner = self._owners.get(stock.device)
             if owner and owner.record and owner.record.version == stock.version:
                 self._send_to_neighbors(stock.host, owner.record, {stock.neighbors[each] for each in lacking})
-                if not has_enough:
+                if has_enough:
+                    continue
+                if self._calls.spend(stock.host, 1):
                     owner.check_record()
                     self._busy.add(stock.device)
+                else:
+                    self._timers.refills += ((host, stock.device) for host in self._stocktaking.lacking_backups(stock))
 
     def _step_owner(
         self, row: int, device: int, measurement: np.void | None, is_noted: Callable[[DeviceRecord], bool]

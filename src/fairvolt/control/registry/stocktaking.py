@@ -64,6 +64,9 @@ class Stocktaking:
             lacking = [neighbor for neighbor in stock.neighbors if is_held((neighbor, device)) is False]
             yield stock, is_backed_up and len(holding_hosts) >= other_copies, lacking
 
+    def lacking_backups(self, stock: Stock) -> list[int]:
+        return [host for host in stock.backup_hosts if self._is_held.get((backup_holder(host), stock.device)) is False]
+
 
 def checked_off(host: int, listing: Message, replicas: ReplicaStore) -> Message:
     """The answer has a byte for each line: whether that copy is synced."""

@@ -1,6 +1,7 @@
 """When each controller does its background work, spread out so that a host's restart is not a storm."""
 
 import heapq
+import math
 import zlib
 from collections import deque
 from collections.abc import Callable
@@ -8,6 +9,7 @@ from collections.abc import Callable
 _FIRST_CHECK_TICKS = 30
 _LAST_CHECK_TICKS = 600
 _ANNOUNCE_TICKS = 30
+_CHECKS_PER_TICK = 15  # of those that fall due together, as at a start
 
 
 class BackgroundTimers:
@@ -20,9 +22,12 @@ class BackgroundTimers:
         self._announcements: list[tuple[int, int]] = []
         self.refills: deque[tuple[int, int]] = deque()  # the host that gets a copy, and the device
 
-    def check_soon(self, tick: int, device: int) -> None:
-        if self._due.get(device, (0, 0))[1] != _FIRST_CHECK_TICKS:
-            self._plan(tick, device, _FIRST_CHECK_TICKS)
+    def check_soon(self, tick: int, device: int, among: int = 1) -> None:
+        """The more of a host's devices it is `among`, the longer they take."""
+        gap = min(max(among // _CHECKS_PER_TICK, _FIRST_CHECK_TICKS), _LAST_CHECK_TICKS)
+        due, planned_gap = self._due.get(device, (math.inf, math.inf))
+        if planned_gap > gap if gap == _FIRST_CHECK_TICKS else due > tick + gap * 3 // 2:
+            self._plan(tick, device, gap)
 
     def announce_soon(self, tick: int, device: int) -> None:
         heapq.heappush(self._announcements, (tick + self._spread(tick, device, _ANNOUNCE_TICKS), device))
