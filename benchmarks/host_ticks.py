@@ -157,8 +157,8 @@ def replay(asked):
             if profile and times_ms.get(tick, -1) >= least_ms:
                 stats.add(profile)
     ticks, ms = np.array([*times_ms]), np.array([*times_ms.values()])
-    for part in np.unique(ticks // 200):
-        print(f"from {part * 20} s: median, mean and most", *(f"{f(ms[ticks // 200 == part]):.1f}" for f in FIGURES))
+    for part in np.unique(ticks // 100):
+        print(f"from {part * 10} s: median, mean and most", *(f"{f(ms[ticks // 100 == part]):.1f}" for f in FIGURES))
     print(
         f"{len(host.ids)} rows, mean {ms.mean():.2f} ms; 50, 90, 99, 100%:",
         *np.percentile(ms, [50, 90, 99, 100]).round(1),
