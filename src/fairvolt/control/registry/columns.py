@@ -1,5 +1,6 @@
 """What each row's record allows, as arrays."""
 
+from collections.abc import Sequence
 from typing import Annotated
 
 import numpy as np
@@ -7,6 +8,7 @@ import numpy as np
 from fairvolt.compiled import Doubles, Floats, array_of, kernel, where
 from fairvolt.control.batch.rows import RowState, copied
 from fairvolt.control.inverter.device import Standing
+from fairvolt.control.registry.records import DeviceRecord
 from fairvolt.control.sensing.measured import Measurements
 from fairvolt.signals import COMMAND
 from fairvolt.units import BATTERY, Array
@@ -32,6 +34,13 @@ class Columns(RowState):
     def behind(self, measured: Array, fresh: Array, held: Array) -> list[int]:
         """The rows that hold an epoch, and whose inverters have just shown a later version."""
         return np.flatnonzero((measured["version"] > self.version) & fresh & held).tolist()
+
+    def put_in_force(self, rows: list[int], records: Sequence[DeviceRecord]) -> None:
+        _, version, scale, enrolled, anchor_soc = map(np.array, zip(*(record[:5] for record in records), strict=True))
+        self.version[rows] = self.commands["version"][rows] = version
+        self.member[rows] = self.commands["enrolled"][rows] = enrolled
+        self.scale[rows], self.commands["scale"][rows] = scale * enrolled, scale
+        self.ready[rows], self.anchor_soc[rows] = True, anchor_soc
 
     def standing(self, measured: Array, running: Array) -> Standing:
         soc, inverter_scale = self.anchor_soc.copy(), np.empty(len(running), np.float32)

@@ -34,7 +34,8 @@ from fairvolt.signals import Action
 from fairvolt.units import TICK_S, Array
 
 _STILL_S = 2.0
-_REFILLS_PER_TICK = 200  # copies
+_REFILLS_PER_TICK = 100  # copies
+_OWNERS_AT_A_START = 50  # on each host. Other records rest until they are needed
 # A host's checks by radio: in each round, and saved up at most. One may flood two hops seven times, and find nobody.
 _CALLS_BUDGET = 0.5, 64
 
@@ -50,6 +51,7 @@ class Registry:
         self._stocktaking, self._steps = Stocktaking(), 0
         self._calls = Budget(*_CALLS_BUDGET)
         self._owners: dict[int, RecordOwner] = {}  # by device id, as is all that outlives a change of rows
+        self._resting: dict[int, tuple[DeviceRecord, int]] = {}  # in force since that tick, with no owner yet
         self._busy: set[int] = set()
         self._answers: list[Answer] = []
         self._tick = 0
@@ -84,6 +86,7 @@ class Registry:
         self.epochs.ask(rows)
         for device in self._ids[rows].tolist():
             self._owners.pop(device, None)
+            self._resting.pop(device, None)
             self.replicas.forget(device)
             self.transport.forget(device)
 
@@ -135,7 +138,9 @@ class Registry:
         """The one in force, if the controller has it."""
         if not self.columns.ready[row]:
             return None
-        owner = self._owners.get(int(self._ids[row]))
+        if (device := int(self._ids[row])) in self._resting:
+            return self._resting[device][0]
+        owner = self._owners.get(device)
         return owner.record if owner else self._table_record(row)
 
     def lacking(self, row: int) -> str:
@@ -152,7 +157,7 @@ class Registry:
             self._begin(changes.granted, measured)
         behind = self.columns.behind(measured, fresh, self.epochs.held)
         behind_on = Counter(self._placement.hosts[behind].tolist())
-        for row in behind:
+        for row in self._without_resting(behind, measured, behind_on):
             version = int(measured["version"][row])
             owner = self._owner(row)
             was_starting = owner.committing is None
@@ -214,6 +219,25 @@ class Registry:
             wanted |= asking
         return self.columns.issue(outcome.kw, outcome.kvar), wanted & fresh
 
+    def _without_resting(self, rows: list[int], measured: Array, count_on: Counter[int]) -> list[int]:
+        """At a start thousands may find their records on their own disks. To make owners for all would take seconds."""
+        others, resting, records, seen = [], [], [], Counter[int]()
+        columns = self._ids[rows], self._placement.hosts[rows], measured["version"][rows]
+        for row, device, host, version in zip(rows, *(column.tolist() for column in columns), strict=True):
+            seen[host] += 1
+            may_rest = seen[host] > _OWNERS_AT_A_START and device not in self._owners and device not in self._resting
+            body = may_rest and self.replicas.find(device, device, version)
+            if body and (record := DeviceRecord.decode(device, version, body)):
+                self._resting[device] = record, self._tick
+                self._timers.check_soon(self._tick, device, count_on[host])
+                resting.append(row)
+                records.append(record)
+            else:
+                others.append(row)
+        if records:
+            self.columns.put_in_force(resting, records)
+        return others
+
     def _stamp(self, rows: Array, action: Action) -> None:
         commands = self.columns.commands
         commands["action"][rows] = action
@@ -228,6 +252,8 @@ class Registry:
     def _begin(self, rows: Array, measured: Array) -> None:
         """These rows have been granted an epoch. A record with no version is the table's row, and is never stored."""
         columns, settings = self.columns, self._settings
+        for device in self._resting.keys() & self._ids[rows].tolist():
+            self._owner(self._row(device))
         self._stamp(rows, Action.SET)
         columns.ready[rows] = True
         columns.member[rows] = columns.commands["enrolled"][rows] = settings["enrolled"][rows]
@@ -281,7 +307,8 @@ class Registry:
         elif message.kind == MessageType.COPIES_LOST:
             if not self.epochs.held[self._placement.hosts == to_host].any():
                 return  # it does not know its records yet, and will be told again
-            changed = sorted(self._owners.keys() & self._ids[self._placement.hosts == to_host].tolist())
+            own = self._ids[self._placement.hosts == to_host].tolist()
+            changed = sorted((self._owners.keys() | self._resting.keys()).intersection(own))
             if message.host in self._placement.backup_hosts(to_host):  # the next disk may go before any check is due
                 self._timers.refills += ((message.host, device) for device in changed)
             for device in changed:
@@ -343,19 +370,19 @@ class Registry:
         room = _REFILLS_PER_TICK
         while self._timers.refills and room > 0:
             host, device = self._timers.refills.popleft()
-            if running[self._row(device)] and (owner := self._owners.get(device)):
+            if running[self._row(device)] and (owner := self._owner_of_changed(device)):
                 room -= owner.refill(host)
 
     def _check_copies(self, device: int) -> None:
-        if device in self._owners and self.epochs.held[self._row(device)]:
-            self._owners[device].check_copies(self._tick)
+        if (owner := self._owner_of_changed(device)) and self.epochs.held[self._row(device)]:
+            owner.check_copies(self._tick)
             self._busy.add(device)
 
     def _take_stock(self) -> None:
         """Two rounds early, so that a controller that must then call for itself does so no later than is due."""
         stocks, placement = [], self._placement
         for device in self._timers.checks(self._tick, self.transport.check_gap_ticks, 2 * ROUND_TICKS):
-            if not ((owner := self._owners.get(device)) and (record := self._to_list(owner, device))):
+            if not ((owner := self._owner_of_changed(device)) and (record := self._to_list(owner, device))):
                 self._check_copies(device)
             elif self.epochs.held[row := self._row(device)]:
                 host = placement.hosts.item(row)
@@ -415,6 +442,11 @@ class Registry:
         self._release(rows, "the controller is taking a new epoch")
         self.epochs.ask(rows)
 
+    def _owner_of_changed(self, device: int) -> RecordOwner | None:
+        if device in self._resting and self.epochs.held[row := self._row(device)]:
+            return self._owner(row)
+        return self._owners.get(device)
+
     def _owner(self, row: int) -> RecordOwner:
         device = int(self._ids[row])
         if device not in self._owners:
@@ -429,6 +461,11 @@ class Registry:
                 int(self.epochs.epoch[row]),
                 self._answers,
             )
+        if device in self._resting:
+            record, since_tick = self._resting.pop(device)
+            self._owners[device].resume(record, uncounted=True, age_ticks=self._tick - since_tick)
+            self._owners[device].upkeep.pages_in_doubt = True  # it has heard of no holder's restart meanwhile
+            self._busy.add(device)
         return self._owners[device]
 
     def _rating(self, row: int) -> Rating:
