@@ -115,7 +115,7 @@ def record(asked):
                 request = Request(f"{tick}-{number}", device, "capacity", scale=round(rng.uniform(0.5, 1), 2))
                 host_of[device] in up and call(host_of[device], "submit", request)
             if asked.limits and tick and now_s % asked.limits == 0:
-                fields = {"order": "limit", "id": f"limit-{tick}", "share": rng.uniform(0.3, 0.9), "for_s": 600}
+                fields = {"order": "limit", "id": f"limit-{tick}", "share": rng.uniform(0.3, 0.9), "for_s": 30}
                 givings += [(Giving(fields | {"zone": name}, zone, KEY, now_s), zone) for name, zone in zones.items()]
             for giving, zone in givings[tick % 3 :: 3][:20]:
                 giving.take([call(index, "take_orders", giving.message) for index in zone.hosts if index in up])
