@@ -1,4 +1,4 @@
-"""A host's tick does not grow with the number of its devices that have ever been changed. Work is counted, not timed."""
+"""A host's tick does not grow with the number of its devices that have been changed. Work is counted, not timed."""
 
 import numpy as np
 import pytest
