@@ -7,11 +7,10 @@ import numpy as np
 
 from fairvolt.commissioning.placement import STRIPE, team_hosts
 from fairvolt.errors import InputError
-from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.regions import Regions, subset
+from fairvolt.scenario.regions import Regions
 from fairvolt.units import Array
 from fairvolt.wire.addresses import Addresses
-from fairvolt.wire.cells import Cell, Cells
+from fairvolt.wire.cells import Cells
 
 USUAL_HOSTS = range(10, 17)  # of a cell
 _LEAST_HOSTS = 5  # so that any two may be dead
@@ -60,13 +59,9 @@ def next_cells(earlier: Cells, grid: Array, addresses: Addresses, added: Collect
     return later
 
 
-def part_of(regions: Regions, region_grids: Sequence[int], cell: Cell) -> tuple[Array, Scenario]:
-    """The rows of a cell's devices, and those as a scenario of their own."""
-    own = [number for number, grid in enumerate(region_grids) if grid in cell.grids]
-    rows = np.sort(np.concatenate([regions.device_rows[number] for number in own]))
-    if len(own) == len(regions):
-        return rows, regions.scenario
-    return rows, subset(regions.scenario, np.sort(np.concatenate([regions.bus_rows[number] for number in own])))
+def parts_of(regions: Regions, region_grids: Sequence[int], cells: Cells) -> Regions:
+    """Each cell's regions as one."""
+    return regions.together([[n for n, grid in enumerate(region_grids) if grid in cell.grids] for cell in cells])
 
 
 def _to_the_fullest(devices: Sequence[float], hosts: Sequence[int], more: int) -> list[int]:

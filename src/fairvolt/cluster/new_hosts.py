@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 
-from fairvolt.cluster.cell_layout import part_of
+from fairvolt.cluster.cell_layout import parts_of
 from fairvolt.commissioning.placement import STRIPE, place
 from fairvolt.commissioning.rebalancing import rebalanced
 from fairvolt.errors import InputError
@@ -55,9 +55,8 @@ def placed_again(
     regions: Regions, region_grids: Sequence[int], cells: Cells, before: Array, serving: Collection[int]
 ) -> Array:
     """No device moves in a cell that keeps its hosts."""
-    after = before.copy()
-    for cell in cells:
-        rows, part = part_of(regions, region_grids, cell)
+    after, parts = before.copy(), parts_of(regions, region_grids, cells)
+    for cell, rows, part in zip(cells, parts.device_rows, parts, strict=True):
         numbers, earlier = {*cell.hosts}.intersection(serving), set(before[rows].tolist())
         if 2 * min(len(numbers), len(earlier)) <= max(len(numbers), len(earlier)):  # half of the devices move anyway
             after[rows] = placed_anew(part, before[rows], sorted(numbers))

@@ -3,6 +3,7 @@
 import json
 import math
 import secrets
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from operator import call
@@ -12,7 +13,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt import files
-from fairvolt.cluster.cell_layout import USUAL_HOSTS, in_runs, new_cells, part_of
+from fairvolt.cluster.cell_layout import USUAL_HOSTS, in_runs, new_cells, parts_of
+from fairvolt.cluster.grid_process.share import cut_shares, write_grid_share
+from fairvolt.cluster.grid_process.whole_fleet import WholeFleet, read_regions
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import STRIPE, place
 from fairvolt.control.registry.placement import Placement
@@ -47,24 +50,33 @@ _DEVICES_PER_JOB = 5_000  # fewer do not repay a process
 
 
 class Placed(NamedTuple):
-    fleet: Fleet
+    fleets: list[Fleet]  # of each cell
     host: Array  # for each device
     grid: Array  # the same
     region_grids: list[int]
     cells: Cells
+    tables: Regions | None  # as grid processes read them
 
 
-def placed(regions: Regions, hosts: int, grids: int) -> Placed:
+def placed(
+    regions: Regions, hosts: int, grids: int, write_tables: Callable[[], Regions | None] = lambda: None
+) -> Placed:
+    """Cells need nothing of each other, so each is worked out by itself, while the tables are written."""
     scenario, region_grids = regions.scenario, in_runs([*map(len, regions.device_rows)], grids)
     cells = new_cells(grid := grids_of_devices(regions, region_grids), hosts)
-    parts = {cell: part_of(regions, region_grids, cell) for cell in cells}
-    studies: list[Any] = [partial(place, part, len(cell.hosts)) for cell, (_, part) in parts.items()]
-    studies.insert(0, partial(commission, scenario))
-    fleet, *places = in_parallel(call, studies, _jobs(scenario))
+    parts = list(by_cell := parts_of(regions, region_grids, cells))
+    studies: list[Any] = [write_tables, *(partial(commission, part) for part in parts)]
+    studies += [partial(place, part, len(cell.hosts)) for cell, part in zip(cells, parts, strict=True)]
+    tables, *found = in_parallel(call, studies, jobs_for(scenario))
     host = np.zeros(len(grid), np.int32)
-    for (cell, (rows, _)), own in zip(parts.items(), places, strict=True):
+    for cell, rows, own in zip(cells, by_cell.device_rows, found[len(cells) :], strict=True):
         host[rows] = np.array(cell.hosts)[own]
-    return Placed(fleet, host, grid, region_grids, cells)
+    return Placed(found[: len(cells)], host, grid, region_grids, cells, tables)
+
+
+def written_tables(scenario: Scenario, folder: ClusterFolder) -> Regions:
+    write_scenario(scenario, folder.scenario_path)
+    return read_regions(folder)
 
 
 def prepare(
@@ -105,7 +117,8 @@ def write_cluster(
     if addresses and hosts < len(addresses.hosts):
         raise InputError(f"{len(addresses.hosts)} hosts are listed for only {hosts} devices")
     addresses = addresses or loopback_addresses(hosts, grids)
-    fleet, host, grid, region_grids, cells = launched or placed(regions, hosts, grids)
+    write_tables = partial(written_tables, scenario, folder := ClusterFolder(path))
+    fleets, host, grid, region_grids, cells, tables = launched or placed(regions, hosts, grids, write_tables)
     plan = {
         "format": FORMAT,
         "cluster": secrets.token_hex(8),
@@ -115,13 +128,11 @@ def write_cluster(
         "grids": grids,
         "region_grids": region_grids,
     }
-    plan, folder = with_cells(plan, cells), ClusterFolder(path)
     if launched:
         plan |= {"launched": True}
-    path.mkdir(parents=True, exist_ok=True)
+        write_scenario(scenario, folder.scenario_path)
     folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
-    write_scenario(scenario, folder.scenario_path)
-    write_placed(scenario, fleet, folder, plan, host, grid)
+    write_placed(scenario, fleets, tables, folder, with_cells(plan, cells), host, grid)
     folder.make_secrets()
     return folder
 
@@ -136,25 +147,34 @@ def with_cells(plan: dict[str, Any], cells: Cells) -> dict[str, Any]:
 
 def write_placed(
     scenario: Scenario,
-    fleet: Fleet,
+    fleets: list[Fleet],
+    tables: Regions | None,
     folder: ClusterFolder,
     plan: dict[str, Any],
     host: Array,
     grid: Array,
     moves: Moves | None = None,
 ) -> None:
-    """All that depends on which host has which device. The folder has its scenario."""
+    """All that depends on which host has which device. The folder has its scenario.
+
+    A launcher gives no `tables`, since its grid processes inherit them.
+    """
     folder.share_path(0).parent.mkdir(parents=True)
     write_zones(folder.placed_path, zones_of(scenario, dict(enumerate(host.tolist()))))
     folder.write_placement(scenario.devices.name.tolist(), host.tolist())
     plan = plan | {"scenario": scenario.name, "seed": scenario.seed, "scenario_digests": folder.scenario_digests()}
+    plan |= {"scenario_stamps": folder.scenario_stamps(plan["scenario_digests"])}
     plan |= {"zones": scenario.zones, "band_pu": scenario.band_pu}
     plan["spare"] = np.setdiff1d(np.arange(plan["hosts"]), host).tolist()
-    plan = with_digests(plan, folder.placement(), moves)
+    plan = with_digests(plan, folder.placement_path.read_bytes(), moves)
     if moves:
         moves.write(folder.moves_path)
-    _write_shares(scenario, fleet, folder, plan, host, grid)
     folder.plan_path.write_text(json.dumps(plan) + "\n", encoding="utf-8")
+    writers = _share_writers(scenario, fleets, folder, plan, host, grid)
+    if tables:
+        cut = cut_shares(WholeFleet(tables, host), plan["region_grids"])
+        writers += [partial(lambda n: write_grid_share(folder, n, cut(n)), n) for n in range(plan["grids"])]
+    list(in_parallel(call, writers, jobs_for(scenario)))
 
 
 def process_counts(
@@ -186,16 +206,15 @@ def process_counts(
     return hosts, grids
 
 
-def _write_shares(
-    scenario: Scenario, fleet: Fleet, folder: ClusterFolder, plan: dict[str, Any], host: Array, grid: Array
-) -> None:
-    placement = replace(Placement.of(fleet, host, plan["hosts"]), spare=frozenset(plan["spare"]))
+def _share_writers(
+    scenario: Scenario, fleets: list[Fleet], folder: ClusterFolder, plan: dict[str, Any], host: Array, grid: Array
+) -> list[Callable[[], None]]:
     cells = Cells.in_plan(plan)
     hosts_of_cell = [cell.hosts if len(cells) > 1 else () for cell in cells]
     on_air, mishaps, reports = radio_events(scenario, host), faults(scenario), switch_reports(scenario)
 
-    def write(rows: Array) -> None:
-        own, index = fleet.take(rows), int(host[rows[0]])
+    def write(own: Fleet, placement: Placement, rows: Array) -> None:
+        index = int(host[rows[0]])
         in_range = np.union1d(own.settings["id"], own.neighbors[own.neighbors != NOBODY])
         in_range = np.union1d(in_range, ids_in_reach(scenario, rows))
         ids = set(own.settings["id"].tolist())
@@ -205,7 +224,7 @@ def _write_shares(
             stage=(plan.get("edition", 0), plan_of_cell(plan, cells.of_hosts[index]).get("placement", 0)),
             host=index,
             fleet=own,
-            placement=replace(placement.take(rows), cell=hosts_of_cell[cells.of_hosts[index]]),
+            placement=replace(placement, spare=frozenset(plan["spare"]), cell=hosts_of_cell[cells.of_hosts[index]]),
             names=scenario.devices.name[rows].tolist(),
             grids=np.unique(grid[rows]).tolist(),
             radio=scenario.radio,
@@ -215,8 +234,17 @@ def _write_shares(
         )
         write_share(share, folder.share_path(index))
 
-    list(in_parallel(write, list(rows_of_each(host)), _jobs(scenario)))
+    def writers_of(fleet: Fleet) -> list[Callable[[], None]]:
+        rows = scenario.devices.id.searchsorted(fleet.settings["id"])
+        placement = Placement.of(fleet, host[rows], plan["hosts"])
+
+        def write_one(own: Array) -> None:
+            write(fleet.take(own), placement.take(own), rows[own])
+
+        return [partial(write_one, own) for own in rows_of_each(host[rows])]
+
+    return [writer for fleet in fleets for writer in writers_of(fleet)]
 
 
-def _jobs(scenario: Scenario) -> int:
+def jobs_for(scenario: Scenario) -> int:
     return min(job_count(None), math.ceil(len(scenario.devices) / _DEVICES_PER_JOB))

@@ -9,11 +9,11 @@ from tempfile import TemporaryDirectory
 
 import numpy as np
 
-from fairvolt.cluster.cell_layout import next_cells
+from fairvolt.cluster.cell_layout import next_cells, parts_of
 from fairvolt.cluster.continued_scenario import as_present, continued
 from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_again
 from fairvolt.cluster.order_ids import with_orders_of
-from fairvolt.cluster.prepare import grids_of_devices, with_cells, write_placed
+from fairvolt.cluster.prepare import grids_of_devices, jobs_for, with_cells, write_placed, written_tables
 from fairvolt.cluster.zone_changes import ask_to_leave, former_homes, leavers
 from fairvolt.commissioning.commission import commission
 from fairvolt.errors import CutShort, InputError
@@ -47,6 +47,7 @@ from fairvolt.wire.folder import (
 )
 from fairvolt.wire.moves import Moves
 from fairvolt.wire.zones import zones_of
+from fairvolt.workers import in_parallel
 
 _PATIENCE_S = 10.0
 
@@ -161,7 +162,6 @@ def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> Clus
             scenario, grid = _checked(new, earlier, addresses)
         with claim.replacing() as draft:
             _write(ClusterFolder(draft), scenario, _digests_of(new), grid, cells, earlier, addresses, number)
-            _require_runnable(ClusterFolder(draft))
             last_edition.keep(folder.path)
         if added:
             with folder.keys.locked():
@@ -181,9 +181,9 @@ def _digests_of(given: Scenario) -> dict[str, str]:
         return folder.scenario_digests()
 
 
-def _require_runnable(draft: ClusterFolder) -> None:
+def _require_runnable(written: Scenario, read_back: Scenario) -> None:
     """A grid process that cannot start on an edition cannot help to prepare the next."""
-    if lost := draft.placement().keys() - set(load_scenario(draft.scenario_path, any_units=True).devices.name.tolist()):
+    if lost := set(written.devices.name.tolist()).difference(read_back.devices.name.tolist()):
         raise InputError(f"the name {min(lost)!r} would not be read back from the new tables, so nothing is written")
 
 
@@ -236,7 +236,8 @@ def _write(
 ) -> None:
     folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
     (folder.path / last_edition.INSTALLED).write_bytes(b"".join(join.for_record() + b"\n" for join in earlier.joins))
-    write_scenario(scenario, folder.scenario_path)
+    tables = written_tables(scenario, folder)
+    _require_runnable(scenario, tables.scenario)
     firsts = scenario.devices.id.searchsorted([region.devices.id[0] for region in split(scenario)])
     plan = earlier.plan | {"format": EDITIONS_FORMAT, "edition": number, "hosts": len(addresses.hosts)}
     plan = with_cells(plan, cells)
@@ -253,9 +254,11 @@ def _write(
     plan["latecomers"] = latecomers(scenario, earlier.scenario, requests, earlier.plan.get("latecomers", {}))
     plan["orders"] = with_orders_of(earlier.scenario, earlier.plan.get("orders", ()))
     plan["former_homes"] = former_homes(scenario, earlier.scenario, earlier.plan.get("former_homes", ()))
-    present = as_present(scenario)
-    fleet = commission(present)
-    fleet.settings["enrolled"] = scenario.enrolled_at_start
+    present = Regions(as_present(scenario), Regions(scenario).bus_rows)
+    parts = parts_of(present, plan["region_grids"], cells)
+    fleets = list(in_parallel(commission, list(parts), jobs_for(scenario)))
+    for fleet, rows in zip(fleets, parts.device_rows, strict=True):
+        fleet.settings["enrolled"] = scenario.enrolled_at_start[rows]
     host = hosts_for_new_devices(scenario, earlier.hosts, grid)
     has_handover = (staying := sorted(addresses.serving)) != np.unique(host).tolist()
     plan["coming_placement"] = number if has_handover else plan["placement"]
@@ -268,9 +271,9 @@ def _write(
         coming = [number if cell in moving else placement for cell, placement in enumerate(now)]
         plan |= {"cell_placements": now, "coming_cell_placements": coming}
         later["cell_placements"] = coming
-    write_placed(scenario, fleet, folder, plan, host, grid)
+    write_placed(scenario, fleets, tables, folder, plan, host, grid)
     if has_handover:
-        after = placed_again(Regions(present, Regions(scenario).bus_rows), plan["region_grids"], cells, host, staying)
+        after = placed_again(present, plan["region_grids"], cells, host, staying)
         moves = Moves(scenario.devices.id, host, after)
         following = ClusterFolder(folder.path, is_following=True)
-        write_placed(scenario, fleet, following, plan | later, moves.after, grid, moves)
+        write_placed(scenario, fleets, tables, following, plan | later, moves.after, grid, moves)

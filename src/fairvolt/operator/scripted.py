@@ -14,7 +14,7 @@ from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
 from fairvolt.operator.log import Json, log_line
 from fairvolt.operator.request_labels import REQUEST_KINDS, labeled
 from fairvolt.operator.scripted_orders import give_in_real_time, scripted_orders
-from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.model import Devices, Event, Scenario
 from fairvolt.units import TICK_S, TICKS_PER_S
 
 if TYPE_CHECKING:
@@ -46,14 +46,16 @@ class _Schedule:
         for event in scenario.events:
             self.add(event)
 
-    def add(self, event: Event) -> None:
+    def add(self, event: Event, devices: Devices | None = None) -> None:
+        """Its rows are of these `devices`, or else of the scenario's."""
+        devices = self._devices if devices is None else devices
         if event.kind in REQUEST_KINDS:
             label = self._labels.get(event.number, event.number)
             asks = {"scale": float(event.fields["scale"])} if event.kind == "capacity" else {}
             is_past = event.tick + _FRESH_TICKS < self._first_tick
             missed = set(self._latecomers.get(label, ()) if is_past else ())
             for row in event.devices:
-                device, name = int(self._devices.id[row]), str(self._devices.name[row])
+                device, name = int(devices.id[row]), str(devices.name[row])
                 message = {"id": f"event-{label}-{device}", "device": name, "kind": event.kind, **asks}
                 if device not in missed:
                     self._at(event.tick, _Pending(device, message, event.tick))
@@ -133,9 +135,9 @@ class HttpOperator:
             task = orders, cluster, self.client, now_s, self._closed
             threading.Thread(target=give_in_real_time, args=task, name="orders", daemon=True).start()
 
-    def add(self, event: Event) -> None:
+    def add(self, event: Event, devices: Devices) -> None:
         with self._lock:
-            self._schedule.add(event)
+            self._schedule.add(event, devices)
 
     def close(self) -> None:
         """Answers that come later are not logged."""

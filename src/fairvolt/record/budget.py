@@ -3,13 +3,13 @@
 import math
 import shutil
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from fairvolt.errors import InputError
 from fairvolt.record import layout, rolling
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.regions import split
+from fairvolt.scenario.regions import Regions
 
 _BYTES_PER_DEVICE_TICK = 24  # in a storm; Harrowmere's cloud takes 18
 _DEVICES_PER_REGION = 40  # what a region's files take by themselves, in devices
@@ -19,14 +19,25 @@ _LOGS_SHARE = 0.1
 _LEAST_MULTIPLE, _USUAL_MULTIPLE, _LEAST_USUAL_BYTES = 1.25, 7, 10**9
 
 
-def budget_bytes(scenario: Scenario, kind: str | None, gigabytes: float | None) -> int | None:
-    """For the options of a run in real time. None if its record is full, and so does not roll."""
+def region_sizes(regions: Regions) -> dict[str, int]:
+    """How many devices each has, by the prefix of its files."""
+    ids = regions.scenario.devices.id
+    return {layout.prefix_of(ids[rows]): len(rows) for rows in regions.device_rows}
+
+
+def budget_bytes(
+    scenario: Scenario, kind: str | None, gigabytes: float | None, sizes: Mapping[str, int] | None = None
+) -> int | None:
+    """For the options of a run in real time. None if its record is full, and so does not roll.
+
+    `sizes` are the fleet's `region_sizes`, if the scenario is only a part of it.
+    """
     must_roll = scenario.is_endless or gigabytes is not None
     if kind == "full" and must_roll:
         raise InputError("--record full keeps every tick, so it goes with neither --record-gb nor duration_s = inf")
     if kind != "light" and not must_roll:
         return None
-    waiting_bytes = sum(map(_waiting_bytes, split(scenario)))
+    waiting_bytes = sum(map(_waiting_bytes, (sizes or region_sizes(Regions(scenario))).values()))
     if gigabytes is None:
         return max(_USUAL_MULTIPLE * waiting_bytes, _LEAST_USUAL_BYTES)
     least_gb = math.ceil(_LEAST_MULTIPLE * waiting_bytes / 1e6) / 1000
@@ -36,9 +47,9 @@ def budget_bytes(scenario: Scenario, kind: str | None, gigabytes: float | None) 
 
 
 class Budget:
-    def __init__(self, out: Path, scenario: Scenario, total_bytes: int) -> None:
+    def __init__(self, out: Path, sizes: Mapping[str, int], total_bytes: int) -> None:
         self._out, self.total_bytes = out, total_bytes
-        self._waiting_bytes = {layout.region_prefix(region): _waiting_bytes(region) for region in split(scenario)}
+        self._waiting_bytes = {prefix: _waiting_bytes(devices) for prefix, devices in sizes.items()}
         self._multiple = total_bytes / sum(self._waiting_bytes.values())
 
     def trim(self, regions: list[str], logs: Iterable[Path], is_behind: bool = True) -> int:
@@ -102,5 +113,5 @@ class _Stack:
         return size
 
 
-def _waiting_bytes(region: Scenario) -> int:
-    return (len(region.devices) + _DEVICES_PER_REGION) * _BYTES_PER_DEVICE_TICK * _WAITING_TICKS
+def _waiting_bytes(devices: int) -> int:
+    return (devices + _DEVICES_PER_REGION) * _BYTES_PER_DEVICE_TICK * _WAITING_TICKS

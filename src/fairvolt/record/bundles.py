@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.regions import split, subset
+from fairvolt.scenario.regions import Regions, split
 
 
 def bundled_regions(scenario: Scenario, most_devices: int) -> list[Scenario]:
@@ -24,6 +24,5 @@ def merged(scenario: Scenario, bundles: list[list[Scenario]]) -> list[Scenario]:
     if all(len(bundle) == 1 for bundle in bundles):
         return [bundle[0] for bundle in bundles]
     row = {name: row for row, name in enumerate(scenario.buses.name)}
-    return [
-        subset(scenario, np.sort([row[name] for region in bundle for name in region.buses.name])) for bundle in bundles
-    ]
+    rows = [np.sort([row[name] for region in bundle for name in region.buses.name]) for bundle in bundles]
+    return list(Regions(scenario, rows))

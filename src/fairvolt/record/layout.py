@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import TICKS_PER_S
+from fairvolt.units import TICKS_PER_S, Array
 
 FORMAT = 1
 
@@ -58,7 +58,11 @@ OPTIONAL_COLUMNS = ("service", "curve", "lag_s", "job_kw", "limit_depth")  # ear
 
 def region_prefix(region: Scenario) -> str:
     """A region is named by its first device, which no later event or joining device changes."""
-    return f"region{region.devices.id[0] if len(region.devices) else 0:07}-"
+    return prefix_of(region.devices.id)
+
+
+def prefix_of(ids: Array) -> str:
+    return f"region{ids[0] if len(ids) else 0:07}-"
 
 
 def hearing_path(folder: Path, grid: int) -> Path:

@@ -46,9 +46,12 @@ class Unreadable(InputError):
 
 
 class Record:
-    def __init__(self, folder: Path | str, until_tick: int | None = None) -> None:
-        """Pictures of a record that rolls are of its last hour, or of the one before `until_tick`."""
-        self.folder = Path(folder)
+    def __init__(self, folder: Path | str, until_tick: int | None = None, part: Scenario | None = None) -> None:
+        """Pictures of a record that rolls are of its last hour, or of the one before `until_tick`.
+
+        With a `part` of its tables, its `scenario` is of just that part, and the rest is not read.
+        """
+        self.folder, self._part = Path(folder), part
         path = self.folder / layout.INFO
         if not path.is_file():
             raise InputError(f"{self.folder} is not the record of a run: it has no {layout.INFO}")
@@ -76,14 +79,17 @@ class Record:
         """With the events and the devices that were added during the run."""
         if not (self.folder / layout.SCENARIO).is_dir():
             raise InputError(f"{self.folder / layout.SCENARIO} is missing")
-        scenario = load_scenario(self.folder / layout.SCENARIO, any_units=True)
+        scenario = self._part or load_scenario(self.folder / layout.SCENARIO, any_units=True)
         tables, first_number = self._lines(layout.EVENTS), len(scenario.events)
-        joins = self.joins()
+        joins, is_part = self.joins(), self._part is not None
+        if is_part and joins:
+            buses = set(scenario.buses.name.tolist())
+            joins = [join for join in joins if join.bus in buses]
         try:
             scenario = with_device(scenario, *joins)
         except (ValueError, LookupError, TypeError) as error:
             raise InputError(f"{self.folder / layout.JOINS}: cannot add its devices: {error!r}") from error
-        live = [parse_event(table, scenario, number) for number, table in enumerate(tables, first_number)]
+        live = [parse_event(table, scenario, number, is_part) for number, table in enumerate(tables, first_number)]
         limits = [parse_event(table, scenario, UNNUMBERED) for table in self._lines(layout.LIMITS)]
         events = (as_struck(event, self.info) for event in (*scenario.events, *limits, *live))
         return replace(scenario, events=tuple(sorted(events, key=lambda event: event.tick)))

@@ -16,9 +16,12 @@ def usual_kind(scenario: Scenario) -> str:
     return "full" if scenario.duration_s <= LONGEST_FULL_S else "light"
 
 
-def require_room(out: Path, scenario: Scenario, kind: str, records: int = 1) -> None:
-    """The room that an earlier record takes in `out`, or in a folder in it, counts as free."""
-    device_s = records * len(scenario.devices) * scenario.duration_s
+def require_room(out: Path, scenario: Scenario, kind: str, records: int = 1, devices: int = 0) -> None:
+    """The room that an earlier record takes in `out`, or in a folder in it, counts as free.
+
+    `devices` are the fleet's, if the scenario is only a part of it.
+    """
+    device_s = records * (devices or len(scenario.devices)) * scenario.duration_s
     needed, light = (device_s * _BYTES_PER_DEVICE_S[each] for each in (kind, "light"))
     depth = "" if records == 1 else "*/"
     pieces = (piece for name in (layout.DEVICES, layout.SIGNALS) for piece in out.glob(f"{depth}{name}/region*"))
@@ -35,9 +38,10 @@ def require_room(out: Path, scenario: Scenario, kind: str, records: int = 1) -> 
     )
 
 
-def require_budget(out: Path, scenario: Scenario, budget_bytes: int) -> None:
+def require_budget(out: Path, scenario: Scenario, budget_bytes: int, devices: int = 0) -> None:
     """A short run cannot fill its budget, even if every tick lies around a breach."""
-    needed = min(budget_bytes, len(scenario.devices) * scenario.duration_s * sum(_BYTES_PER_DEVICE_S.values()))
+    device_s = (devices or len(scenario.devices)) * scenario.duration_s
+    needed = min(budget_bytes, device_s * sum(_BYTES_PER_DEVICE_S.values()))
     if (free := shutil.disk_usage(out).free) < needed:
         raise InputError(
             f"{out}: the record may take {_size(needed)}, and the disk has {_size(free)} free; "

@@ -4,7 +4,7 @@ import json
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -34,6 +34,14 @@ _PUBLIC_SCHEMA = pa.schema(
 _SIGNAL_SCHEMA = pa.schema(
     [(layout.STORED_NAMES.get(name, name), pa.large_binary()) for name in ("ticks", *layout.SIGNAL_COLUMNS)]
 )
+
+
+class Copies(NamedTuple):
+    """A fleet's files, with which a record can be begun from any part of its scenario."""
+
+    scenario: Mapping[str, bytes]  # by name
+    hosts: bytes
+    devices: int
 
 
 def claim_record(out: Path | str, with_cluster: bool = False, cluster: str | None = None) -> files.Claim:
@@ -68,12 +76,10 @@ def starting_record(
     record: str,
     placement: Array | None,
     info: Mapping[str, Any],
-    written: Mapping[str, bytes] | None = None,
+    copies: Copies | None = None,
 ) -> Iterator[Path]:
-    """Yields the draft of an empty record, to add to. `info`, as it is by then, goes into run.json.
-
-    `written` has the scenario's files by name, which only saves time.
-    """
+    """Yields the draft of an empty record, to add to. `info`, as it is by then, goes into run.json."""
+    devices = copies.devices if copies else 0
     if record not in ("full", "light"):
         raise InputError(f"a record is 'full' or 'light', not {record!r}")
     if "budget_bytes" in info:
@@ -81,9 +87,9 @@ def starting_record(
     if "first_ticks" in info:  # a cluster that has run goes on with the room that there is
         pass
     elif "budget_bytes" in info:
-        require_budget(claim.folder, scenario, info["budget_bytes"])
+        require_budget(claim.folder, scenario, info["budget_bytes"], devices)
     else:
-        require_room(claim.folder, scenario, record)
+        require_room(claim.folder, scenario, record, devices=devices)
     with claim.replacing() as draft:
         yield draft
         begun = {"fairvolt_record": True, "format": layout.FORMAT, "scenario": scenario.name, "seed": scenario.seed}
@@ -91,15 +97,17 @@ def starting_record(
         if standby := standby_settings(scenario):
             begun["standby"] = standby
         (draft / layout.INFO).write_text(_as_json(begun), encoding="utf-8")
-        if placement is not None:
-            hosts = dict(zip(scenario.devices.name.tolist(), placement.tolist(), strict=True))
-            (draft / layout.HOSTS).write_text(json.dumps(hosts, separators=(",\n", ": ")), encoding="utf-8")
         for name in (layout.DEVICES, layout.SIGNALS, layout.SCENARIO):
             (draft / name).mkdir()
-        for name, content in (written or {}).items():
-            (draft / layout.SCENARIO / name).write_bytes(content)
-        if not written:
+        if copies:
+            (draft / layout.HOSTS).write_bytes(copies.hosts)
+            for name, content in copies.scenario.items():
+                (draft / layout.SCENARIO / name).write_bytes(content)
+        else:
             write_scenario(scenario, draft / layout.SCENARIO)
+        if placement is not None and not copies:
+            hosts = dict(zip(scenario.devices.name.tolist(), placement.tolist(), strict=True))
+            (draft / layout.HOSTS).write_text(json.dumps(hosts, separators=(",\n", ": ")), encoding="utf-8")
     files.start_growing(claim.folder, layout.GROWING)
 
 
@@ -108,13 +116,13 @@ def start_record(
     scenario: Scenario,
     record: str = "full",
     placement: Array | None = None,
-    written: Mapping[str, bytes] | None = None,
+    copies: Copies | None = None,
     **info: Any,
 ) -> files.Lock:
     """Makes `out` an empty record, with each device's host as `placement` says. Keep the lock while writing."""
     claim = claim_record(out, cluster=info.get("cluster"))
     try:
-        with starting_record(claim, scenario, record, placement, info, written):
+        with starting_record(claim, scenario, record, placement, info, copies):
             return claim
     except BaseException:
         claim.close()

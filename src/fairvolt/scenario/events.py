@@ -54,10 +54,10 @@ _UNSELECTIVE_KINDS = (*SWITCHGEAR_KINDS, "order", "told")
 _KIND = keys.one_of(*_FIELDS)
 
 
-def parse_event(table: Mapping[str, Any], scenario: Scenario, number: int) -> Event:
+def parse_event(table: Mapping[str, Any], scenario: Scenario, number: int, is_part: bool = False) -> Event:
     """One event for a run that has begun. Its profile, if any, is a list of [t_s, value]: it may name no file."""
     problems = Problems()
-    event = _parse(table, Selector(scenario.buses, scenario.devices), "event", None, RunClock(), problems)
+    event = _parse(table, Selector(scenario.buses, scenario.devices, is_part), "event", None, RunClock(), problems)
     problems.raise_any()
     assert event is not None
     if event.kind in SWITCHGEAR_KINDS:

@@ -36,9 +36,9 @@ class Regions:
     Without `bus_rows` they are the parts that share no source, tie, zone, link or air.
     """
 
-    def __init__(self, scenario: Scenario, bus_rows: list[Array] | None = None) -> None:
+    def __init__(self, scenario: Scenario, bus_rows: list[Array] | None = None, is_whole: bool = False) -> None:
         self.scenario, self.bus_rows = scenario, bus_rows or _independent_buses(scenario)
-        self._is_whole = not bus_rows and len(self) == 1
+        self._is_whole = is_whole or (not bus_rows and len(self) == 1)
         self._of_bus, self._new_bus = _places(self.bus_rows, len(scenario.buses))
         self.device_rows = self._by_region(np.arange(len(scenario.devices)), self._of_bus[scenario.devices.bus])
         self.of_device, self._new_device = _places(self.device_rows, len(scenario.devices))
@@ -68,6 +68,12 @@ class Regions:
             line_switches=replace(switches, a=new(switches.a), b=new(switches.b)),
             events=tuple(each.in_region(number) for each in self._events),
         )
+
+    def together(self, groups: Sequence[Sequence[int]]) -> "Regions":
+        """Each group of these regions as one."""
+        if len(groups) == 1 and len(groups[0]) == len(self):
+            return self if self._is_whole else Regions(self.scenario, [np.arange(len(self.scenario.buses))], True)
+        return Regions(self.scenario, [np.sort(np.concatenate([self.bus_rows[n] for n in own])) for own in groups])
 
     def share_out(self, event: Event) -> list[Event]:
         """An event of the whole scenario, as each region has it."""

@@ -1,7 +1,7 @@
 """From an event's selectors to the rows that it hits, and back."""
 
 from collections.abc import Mapping, Sequence
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 from typing import Any
 
 import numpy as np
@@ -20,6 +20,10 @@ SELECTOR_KEYS = {
 }
 
 
+def has_selector(table: object) -> bool:
+    return isinstance(table, Mapping) and not SELECTOR_KEYS.keys().isdisjoint(table)
+
+
 @lru_cache(maxsize=2)
 def _all_rows(count: int) -> Array:
     """Shared, or each of a large fleet's orders would take megabytes."""
@@ -29,24 +33,27 @@ def _all_rows(count: int) -> Array:
 class Selector:
     """Feeders, buses and a box hit those buses with their devices; devices hit themselves and their buses."""
 
-    def __init__(self, buses: Buses, devices: Devices) -> None:
+    def __init__(self, buses: Buses, devices: Devices, is_part: bool = False) -> None:
+        """A part of a fleet takes a name that it lacks for one of another part."""
+        self._is_part = is_part
         self._buses = buses
         self._devices = devices
         self.everything = _all_rows(len(buses)), _all_rows(len(devices))
 
     def resolve(self, table: Mapping[str, Any], where: str, problems: Problems) -> tuple[Array, Array]:
         """The rows of the buses and of the devices that any of the table's selectors hits."""
-        if not SELECTOR_KEYS.keys() & table.keys():
+        if not has_selector(table):
             return self.everything
+        find = partial(_find, problems=None if self._is_part else problems)
         buses = self._in_box(table["box"]) if "box" in table else np.zeros(len(self._buses), bool)
         if "feeders" in table:
-            feeders = _find(table["feeders"], self._feeder_index, f"{where}, feeders", problems)
+            feeders = find(table["feeders"], self._feeder_index, f"{where}, feeders")
             buses |= np.isin(self._feeder, feeders)
         if "buses" in table:
-            buses[_find(table["buses"], self._bus_index, f"{where}, buses", problems)] = True
+            buses[find(table["buses"], self._bus_index, f"{where}, buses")] = True
         devices = buses[self._devices.bus]
         if "devices" in table:
-            named = _find(table["devices"], self._device_index, f"{where}, devices", problems)
+            named = find(table["devices"], self._device_index, f"{where}, devices")
             devices[named] = buses[self._devices.bus[named]] = True
         return np.flatnonzero(buses), np.flatnonzero(devices)
 
@@ -95,8 +102,9 @@ class Selector:
         return rows_by_name(self._devices.name)
 
 
-def _find(names: Sequence[str], index: Mapping[str, int], where: str, problems: Problems) -> Array:
+def _find(names: Sequence[str], index: Mapping[str, int], where: str, problems: Problems | None) -> Array:
     rows = np.array([index.get(name.strip(), -1) for name in names], int)
     unknown = np.flatnonzero(rows < 0).tolist()
-    problems.add_each(where, unknown, lambda i: f"{where}: there is no {quoted(names[i])}{hint(names[i], index)}")
+    if problems:
+        problems.add_each(where, unknown, lambda i: f"{where}: there is no {quoted(names[i])}{hint(names[i], index)}")
     return rows[rows >= 0]

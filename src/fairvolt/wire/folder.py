@@ -4,10 +4,12 @@ import codecs
 import copy
 import json
 import math
+import re
 import secrets
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
+from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -23,7 +25,7 @@ from fairvolt.wire.addresses import Address, Addresses, grid_number, read_addres
 from fairvolt.wire.cells import Cells
 from fairvolt.wire.installed import read_installed
 from fairvolt.wire.moves import Moves
-from fairvolt.wire.placed_digests import has_moves, has_placement
+from fairvolt.wire.placed_digests import has_moves, has_placement, is_as_written
 from fairvolt.wire.text_digest import text_digest
 from fairvolt.wire.zones import Zone, read_zones
 
@@ -35,6 +37,7 @@ CELLS_FORMAT = 4  # a release that knows no cells would count other quorums
 FOLLOWING = "next"  # has the placement that a handover brings in
 PRIVATE_KEY, PUBLIC_KEY = "operator-key", "operator-key.pub"
 _OF_ANOTHER_EDITION = "does not go with the cluster.json beside it; copy the cluster's folder again"
+_JSON_STRING = re.compile(rb'"(?:[^"\\]+|\\.)*+"')
 _OPTIONAL_TABLES = "switches.csv", "circuit.npz"  # of a scenario: they count if they are there
 
 
@@ -80,6 +83,9 @@ class ClusterFolder:
 
     def share_path(self, host: int) -> Path:
         return self.placed_path / "shares" / f"host-{host}.npz"
+
+    def grid_share_path(self, grid: int) -> Path:
+        return self.placed_path / "shares" / f"grid-{grid}.npz"
 
     def data_path(self, role: str, index: int) -> Path:
         return self.path / "data" / f"{role}-{index}"
@@ -152,9 +158,22 @@ class ClusterFolder:
         except (OSError, ValueError) as error:
             raise InputError(f"{self.placement_path}: cannot be read: {error}") from error
 
+    def placement_as_written(self) -> bytes:
+        """The file, if it is just as `prepare` wrote it for this plan, and otherwise nothing."""
+        with suppress(OSError):
+            if is_as_written(self.plan(), content := self._read(self.placement_path)):
+                return content
+        return b""
+
+    def device_names(self) -> Iterator[str]:
+        """Those of the placement, a few at a time. 0a5b6a60 may have left blanks."""
+        found = _JSON_STRING.finditer(self._read(self.placement_path))
+        while some := [each[0] for each in islice(found, 1000)]:
+            yield from map(str.strip, json.loads(b"[%s]" % b",".join(some)))
+
     def require_placement(self, grid: int) -> None:
         """With another one, that grid process would send measurements to hosts that do not have the devices."""
-        if not has_placement(self.plan(), self.placement(), grid):
+        if not (self.placement_as_written() or has_placement(self.plan(), self.placement(), grid)):
             raise InputError(f"{self.placement_path}: {_OF_ANOTHER_EDITION}")
 
     def absent(self) -> set[int]:
@@ -187,14 +206,23 @@ class ClusterFolder:
         """By file name. What an editor may change unasked makes no difference."""
         return {path.name: text_digest(path) for path in sorted(self.scenario_path.iterdir())}
 
-    def scenario_edit(self) -> str:
-        """What to tell a user who has edited the scenario since `prepare`, if one has."""
-        digests = self.plan().get("scenario_digests", {})
+    def scenario_stamps(self, digests: dict[str, str]) -> dict[str, list[int]]:
+        """By digest, the size and time of the file that has it."""
+        return {digest: _stamp(self.scenario_path / name) for name, digest in digests.items()}
+
+    def scenario_edit(self, at_a_glance: bool = False) -> str:
+        """What to tell a user who has edited the scenario since `prepare`, if one has.
+
+        `at_a_glance` it does not read a file whose size and time are still those that `prepare` left.
+        """
+        digests = (plan := self.plan()).get("scenario_digests", {})
+        stamps = plan.get("scenario_stamps", {}) if at_a_glance else {}
         for name in _OPTIONAL_TABLES if digests else ():
             if name not in digests and (path := self.scenario_path / name).exists():
                 return f"{path}: is no part of this edition, and may be left from an earlier one; remove it"
         for name, digest in digests.items():
-            if self.scenario_path.is_dir() and text_digest(path := self.scenario_path / name) != digest:
+            path = self.scenario_path / name
+            if self.scenario_path.is_dir() and stamps.get(digest) != _stamp(path) and text_digest(path) != digest:
                 return (
                     f"{path}: is unreadable or was edited after `fairvolt prepare`, and the hosts' shares are of the "
                     "scenario as it was. Put it back. To change the network, prepare again from an edited copy; to "
@@ -326,6 +354,12 @@ def _is_moved(following: dict[str, Any]) -> bool:
 def edition_id(plan: dict[str, Any], number: int) -> str:
     """Of the plan's own edition or an ancestor. After a restore a number comes again, and its id does not."""
     return plan["edition_ids"].get(str(number), "")
+
+
+def _stamp(path: Path) -> list[int]:
+    with suppress(OSError):
+        return [(found := path.stat()).st_size, found.st_mtime_ns]
+    return []
 
 
 def _secret_in(path: Path) -> str:

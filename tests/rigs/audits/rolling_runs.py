@@ -11,14 +11,14 @@ from fairvolt.cluster.grid_process.record import note_running, run_info
 from fairvolt.commissioning.placement import place
 from fairvolt.files import append_lines
 from fairvolt.record import layout, rolling
-from fairvolt.record.budget import Budget, budget_bytes
+from fairvolt.record.budget import Budget, budget_bytes, region_sizes
 from fairvolt.record.read import Record
 from fairvolt.record.rolling_write import DetailRecorder
 from fairvolt.record.write import start_record
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import SELF_CONSUMPTION
-from fairvolt.scenario.regions import split
+from fairvolt.scenario.regions import Regions, split
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.units import BATTERY
 
@@ -71,7 +71,8 @@ class RollingRun:
         numbers, total_bytes = list(range(len(self.regions))), budget_bytes(scenario, "light", gigabytes)
         plan = {"control": control, "hosts": 3, "grids": len(numbers), "region_grids": numbers}
         start_record(out, scenario, "light", host, mode="run", **run_info(plan, total_bytes)).close()
-        self.budget, origin_s = Budget(out, scenario, total_bytes), (unix_s or time.time()) - first_s
+        sizes = region_sizes(Regions(scenario))
+        self.budget, origin_s = Budget(out, sizes, total_bytes), (unix_s or time.time()) - first_s
         self.recorders = [DetailRecorder(out, region, lambda: origin_s) for region in self.regions]
         self.runs = [
             RegionRun(

@@ -16,6 +16,7 @@ from fairvolt.cluster.grid_process.description import Description, describes, re
 from fairvolt.cluster.grid_process.names import Finding, Names, OtherCells, Verdict, digest
 from fairvolt.cluster.grid_process.roll import Roll
 from fairvolt.cluster.grid_process.rounds import Rounds
+from fairvolt.cluster.grid_process.table_names import TableNames
 from fairvolt.cluster.grid_process.upgrade import LAST_OUT, lacking_amendments, lacking_joins
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT, list_field, text_field
@@ -66,7 +67,7 @@ class InstallApi:
         hosts: Array,
         ids: range,
         log: Path,
-        taken: Collection[str] = (),
+        taken: Iterable[str] = (),
         company: Company | None = None,
         last_common_id: float = math.inf,
     ) -> None:
@@ -75,9 +76,9 @@ class InstallApi:
         Another grid process may run an edition whose tables end at `last_common_id`.
         """
         company = company or Company()
-        self._table, self._hosts, self._own_ids, self._log, self._taken = scenario, hosts, ids, log, taken
+        self._table, self._hosts, self._own_ids, self._log = scenario, hosts, ids, log
         self._cell_names = company.other_cells.names
-        self._taken_with_a_tag = self._cell_names.tagged_among(taken)
+        self._taken = TableNames(taken, self._cell_names, company.await_idle)
         # Installed by an earlier release. Kept until they are compared with the hosts' lines.
         self.recorded: Sequence[Join] = ()
         self.last_table_id = ids.start - 1  # of the whole fleet
@@ -234,7 +235,7 @@ class InstallApi:
         """
         names = [each.name for each in described]
         obstacles = {name: _TAGGED for name in names if self._cell_names.cell_in(name) is not None}
-        obstacles |= {name: _ELSEWHERE for name in names if name in self._taken or name in self._taken_with_a_tag}
+        obstacles |= {name: _ELSEWHERE for name in names if name in self._taken}
         if not (described := [each for each in described if each.name not in obstacles]):
             return obstacles
         if doubt := self._doubt() or "too many installations wait" * (self._rounds.waiting >= _MOST_WAITING):

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fairvolt.cluster.grid_process.operator_watch import OperatorWatch
+from fairvolt.cluster.grid_process.share import GridShare
 from fairvolt.cluster.grid_process.undone_orders import recorded_orders, standing_orders
 from fairvolt.control.orders.order import Order, OrderKind, order_in, orders_in, sweep_of
 from fairvolt.control.orders.superseding import span_of
@@ -28,7 +29,7 @@ from fairvolt.operator.log import Json
 from fairvolt.record.limits import is_limit, note_limits
 from fairvolt.record.operator_absences import note_unreached
 from fairvolt.record.read import Record
-from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.model import Event
 from fairvolt.scenario.order_events import lasts_s, order_id, with_id
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import Address, Addresses
@@ -55,11 +56,11 @@ class Grid(NamedTuple):
 class MissedOrders:
     """After a restart it asks each host about each zone, once. From then on it asks one host a second for news."""
 
-    def __init__(self, folder: ClusterFolder, out: Path, region: Scenario, zones: Collection[str], grid: Grid) -> None:
-        """Any `region` of that grid process has the scenario's events and the names of all zones."""
+    def __init__(self, folder: ClusterFolder, out: Path, share: GridShare, zones: Collection[str], grid: Grid) -> None:
+        self._share = share
         self._folder, self._out, self._zones, self._grid = folder, out, zones, grid
-        self._names = {number: name for number, name in enumerate(region.zones) if name in zones}
-        self._scripted = [each for each in recorded_orders(region, zones) if "held_by" not in each.fields]
+        self._names = {number: name for number, name in enumerate(share.scenario.zones) if name in zones}
+        self._scripted = [each for each in recorded_orders(share.scenario, zones) if "held_by" not in each.fields]
         self.credential: Credential | None = None  # the grid process's latest
         self._access = lru_cache(1)(lambda credential: machines_access(folder, self._addresses, Keyring(credential)))
         self._closed, self._noting = threading.Event(), threading.Lock()
@@ -113,8 +114,7 @@ class MissedOrders:
     def _questions(self, zones: Collection[str]) -> set[_Question]:
         if not zones:
             return set()
-        scenario, placement = Record(self._out).scenario, self._folder.placement()
-        hosts = {row: placement[name] for row, name in enumerate(scenario.devices.name) if name in placement}
+        scenario, hosts = self._share.scenario, dict(enumerate(self._share.host.tolist()))
         return {
             (host, name, zone.number)
             for name, zone in zones_of(scenario, hosts).items()
@@ -124,7 +124,8 @@ class MissedOrders:
 
     def _ask(self, unasked: set[_Question], lacking: Callable[[Sequence[Event], str, int, Json], list[Json]]) -> None:
         """Removes from `unasked` the questions that are answered."""
-        recorded, silent = cache(lambda: recorded_orders(Record(self._out).scenario, self._zones)), set()
+        part, silent = self._share.scenario, set()
+        recorded = cache(lambda: recorded_orders(Record(self._out, part=part).scenario, self._zones))
         for host, name, number in sorted(unasked):
             reply = {} if host in silent else self._call(self._addresses.serving[host], {"zone": number})
             if "devices" not in reply:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -16,16 +17,18 @@ from fairvolt.cluster.grid_process.shelving import (
     shelve_earlier,
     writing,
 )
+from fairvolt.cluster.grid_process.whole_fleet import WholeFleet
 from fairvolt.errors import InputError
 from fairvolt.files import Lock, shorten_list
 from fairvolt.record import layout, rolling
 from fairvolt.record.budget import budget_bytes
 from fairvolt.record.read import Record
 from fairvolt.record.starts import with_start
-from fairvolt.record.write import finish_record, start_record
+from fairvolt.record.write import Copies, finish_record, start_record
 from fairvolt.saving import append_synced, write_whole
 from fairvolt.scenario.join import Join, read_joins
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.regions import Regions
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.folder import fleet_placement
 
@@ -58,23 +61,35 @@ def open_record(
     host: Array,
     budget_bytes: int | None = None,
     tick: int = 0,
-    written: Callable[[], Mapping[str, bytes]] = dict,
+    copies: Callable[[], Copies | None] = lambda: None,
+    whole: Callable[[], WholeFleet] | None = None,
 ) -> ExitStack:
-    """Start the record, unless a process of this cluster has. Hold the result while writing."""
+    """Start the record, unless a process of this cluster has. Hold the result while writing.
+
+    With `whole`, which is slow, the scenario and its hosts may be those of a part of the fleet.
+    """
+    fleet = cache(whole or (lambda: WholeFleet(Regions(scenario), host)))
     shelve_earlier(out, plan)
     with _locked(out), ExitStack() as held:
-        held.enter_context(_begun(out, scenario, plan, host, budget_bytes, written))
+        held.enter_context(_begun(out, scenario, plan, budget_bytes, copies, fleet))
         held.enter_context(writing(out))
-        carry_events(out, scenario, plan, tick)
+        carry_events(out, scenario, plan, tick, lambda: fleet().regions.scenario)
         return held.pop_all()
 
 
-def asked_budget(out: Path, cluster: str, scenario: Scenario, kind: str | None, gigabytes: float | None) -> int | None:
+def asked_budget(
+    out: Path,
+    cluster: str,
+    scenario: Scenario,
+    kind: str | None,
+    gigabytes: float | None,
+    sizes: Mapping[str, int] | None = None,
+) -> int | None:
     """Without options, a new edition's record is as the last one was, if that budget can hold it."""
-    asked_bytes = budget_bytes(scenario, kind, gigabytes)
+    asked_bytes = budget_bytes(scenario, kind, gigabytes, sizes)
     if gigabytes is None and kind != "full" and (last := last_record(out, cluster)):
         with suppress(InputError, KeyError):
-            return budget_bytes(scenario, kind, Record(last).info["budget_bytes"] / 1e9)
+            return budget_bytes(scenario, kind, Record(last).info["budget_bytes"] / 1e9, sizes)
     return asked_bytes
 
 
@@ -82,9 +97,9 @@ def _begun(
     out: Path,
     scenario: Scenario,
     plan: dict[str, Any],
-    host: Array,
     budget_bytes: int | None,
-    written: Callable[[], Mapping[str, bytes]],
+    copies: Callable[[], Copies | None],
+    fleet: Callable[[], WholeFleet],
 ) -> Lock:
     with suppress(InputError):
         if Record(out).info.get("cluster") == plan["cluster"]:
@@ -100,8 +115,10 @@ def _begun(
     if last_record(out, plan["cluster"]) and not (out / layout.INFO).exists():
         copy_list(out, out)  # readers of the last record are left with their lock on the old one
         info["first_ticks"] = {}
+    copied = copies()
+    scenario, host = (scenario, None) if copied else (fleet().regions.scenario, fleet().host)
     backup = shelve_backup(out)
-    lock = start_record(out, scenario, kind, placement=host, written=written(), mode="run", **info)
+    lock = start_record(out, scenario, kind, host, copied, mode="run", **info)
     if backup:
         take_up_backup(backup, out, plan, bool(budget_bytes))
     return lock

@@ -25,11 +25,12 @@ from fairvolt.cluster.grid_process.record import (
 )
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.cluster.grid_process.roller import Roller, note_reached
+from fairvolt.cluster.grid_process.share import GridShare
 from fairvolt.cluster.grid_process.undone_joins import UndoneJoins
 from fairvolt.cluster.grid_process.undone_orders import note_leap, note_restore, note_undone_orders
 from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
 from fairvolt.control.orders.leaps import Leap
-from fairvolt.errors import InputError
+from fairvolt.errors import CutShort, InputError
 from fairvolt.files import append_lines
 from fairvolt.logs import json_log, log
 from fairvolt.operator.log import Json
@@ -40,8 +41,8 @@ from fairvolt.record.operator_absences import note_operator
 from fairvolt.record.rolling_write import DetailRecorder
 from fairvolt.record.starts import Restore
 from fairvolt.record.write import Recorder
+from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.regions import Regions
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.service import STOP_SIGNALS, usage
 
@@ -55,8 +56,7 @@ class Brief:
     index: int
     out: Path
     folder: ClusterFolder
-    regions: Mapping[int, Scenario | None]  # None under a launcher, since the recorder has inherited them
-    scenario: Scenario | None  # likewise. Only the first grid process needs it
+    share: GridShare
     budget: Budget | None = None  # of a record that rolls
     has_record: bool = True
 
@@ -85,8 +85,8 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
     origin_s, operator, watcher, has_listed = time.monotonic(), None, None, False
 
     @cache
-    def every_region() -> Regions:
-        return whole_fleet(brief.folder).regions
+    def whole_scenario() -> Scenario:
+        return brief.share.scenario if brief.share.is_whole else whole_fleet(brief.folder).regions.scenario
 
     def now_s() -> float:
         return time.monotonic() - origin_s
@@ -111,7 +111,7 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
         log("requests_not_sent", level="error", problem=f"{problem}. The scenario's changes and orders wait for it")
 
     def new_operator(held: ExitStack) -> HttpOperator | None:
-        scenario = brief.scenario or every_region().scenario
+        scenario = brief.share.requested or brief.share.scenario
         try:
             return held.enter_context(closing(HttpOperator(scenario, brief.folder, log_request, now_s)))
         except InputError as error:
@@ -123,9 +123,9 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
     disk.write(note_writer, brief.out, brief.index)
     if brief.budget:
         disk.write(partial(note_running, budget_bytes=brief.budget.total_bytes), brief.out, brief.index, True)
-    undone, missed, reached_tick = UndoneJoins(brief.out, list(brief.regions)), None, 0
+    own, regions = brief.share.scenario, {number: brief.share.regions[number] for number in brief.share.numbers}
+    undone, missed, reached_tick = UndoneJoins(brief.out, list(regions)), None, 0
     with ExitStack() as held:
-        regions = {part: region or every_region()[part] for part, region in brief.regions.items()}
         zones = {region.zones[zone] for region in regions.values() for zone in set(region.devices.zone.tolist())}
         roller = brief.budget and held.enter_context(closing(Roller(brief.out, brief.index, regions, brief.budget)))
         recorders = {
@@ -158,14 +158,14 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                         disk.write(note_absence, regions, reached_tick, tick)
                     if regions and not missed:
                         grid = Grid(brief.index, tick, now_s, disk.write, note_events)
-                        missed = MissedOrders(brief.folder, brief.out, regions[min(regions)], zones, grid)
+                        missed = MissedOrders(brief.folder, brief.out, brief.share, zones, grid)
                         held.callback(missed.close)
                 case ("leap", from_tick, ticks, next_tick):
-                    disk.write(note_leap, brief.out, zones, Leap(from_tick, ticks), next_tick)
+                    disk.write(note_leap, brief.out, zones, Leap(from_tick, ticks), next_tick, own)
                 case ("credential", credential) if missed:
                     missed.credential = credential
                 case ("held_until", tick, first_tick, recorded_ticks):
-                    disk.write(note_undone_orders, brief.out, zones, tick, first_tick)
+                    disk.write(note_undone_orders, brief.out, zones, tick, first_tick, own)
                     disk.write(
                         note_restore, brief.out, brief.index, Restore(int(tick), int(first_tick)), recorded_ticks
                     )
@@ -183,8 +183,11 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                         operator = new_operator(held)
                     if operator:
                         operator.client.follow(moved)
-                case ("event", event) if operator:
-                    operator.add(event)
+                case ("request", table, number) if operator:
+                    try:
+                        operator.add(parse_event(table, whole_scenario(), number), whole_scenario().devices)
+                    except (InputError, CutShort) as error:
+                        log("bad_event", level="warning", file=str(brief.out / layout.EVENTS), problem=str(error))
     if roller and disk.has_failed:
         with suppress(OSError, InputError):  # then nothing can mark the record as stopped either
             note_reached(brief.out, brief.index, reached_tick)

@@ -7,7 +7,7 @@ import os
 import shutil
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
@@ -22,7 +22,8 @@ from fairvolt.record.rolling import SHELF
 from fairvolt.record.writers import writing
 from fairvolt.saving import read_whole, write_whole
 from fairvolt.scenario.events import parse_event
-from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.selection import has_selector
 from fairvolt.wire.folder import fleet_placement
 
 _NAMES = (layout.KEPT_SUMMARY, *layout.EVIDENCE, *layout.DERIVED, *rolling.FOLDERS, layout.INFO)  # run.json last
@@ -128,11 +129,19 @@ def _shelf_with_room(out: Path, stage: tuple[int, int], names: list[str]) -> Pat
     return next(shelf for shelf in shelves if not any((shelf / name).exists() for name in names))
 
 
-def carry_events(out: Path, scenario: Scenario, plan: dict[str, Any], tick: int) -> None:
+def carry_events(
+    out: Path, scenario: Scenario, plan: dict[str, Any], tick: int, whole: Callable[[], Scenario] | None = None
+) -> None:
     """Carries over the orders and weather that were added to the last record, as far as they fit the new tables.
 
     A restore of an earlier edition takes time back to `tick`. What was added after that tick is left out.
+    With `whole`, the scenario may be a part of the fleet. That has every zone, which is all that an order names.
     """
+    whole = whole or (lambda: scenario)
+
+    def parsed(table: dict[str, Any]) -> Event:
+        return parse_event(table, whole() if has_selector(table) else scenario, 0)
+
     stages = {path: stage for path in out.glob(f"{SHELF}/*") if (stage := stage_in(path, plan["cluster"]))}
     shelf = max((path for path in stages if stages[path] <= stage_of(plan)), key=_written_ns, default=None)
     if not shelf:
@@ -140,8 +149,8 @@ def carry_events(out: Path, scenario: Scenario, plan: dict[str, Any], tick: int)
     is_restored = stages[max(stages, key=_written_ns)] > stage_of(plan)
     for name in (layout.EVENTS, layout.LIMITS):
         if (shelf / name).exists() and not (out / name).exists():
-            leavers = _leavers(shelf, scenario) if plan.get("former_homes") and name == layout.EVENTS else {}
-            _carry_lines(shelf / name, out, scenario, tick if tick and is_restored else math.inf, leavers)
+            leavers = _leavers(shelf, whole()) if plan.get("former_homes") and name == layout.EVENTS else {}
+            _carry_lines(shelf / name, out, parsed, tick if tick and is_restored else math.inf, leavers)
 
 
 def _leavers(shelf: Path, scenario: Scenario) -> dict[str, list[str]]:
@@ -155,11 +164,13 @@ def _leavers(shelf: Path, scenario: Scenario) -> dict[str, list[str]]:
     return leavers
 
 
-def _carry_lines(last: Path, out: Path, scenario: Scenario, until_tick: float, leavers: dict[str, list[str]]) -> None:
+def _carry_lines(
+    last: Path, out: Path, parsed: Callable[[Any], Event], until_tick: float, leavers: dict[str, list[str]]
+) -> None:
     kept = []
     for line in last.read_bytes().splitlines():
         with suppress(ValueError):
-            event = parse_event(table := json.loads(line), scenario, 0)
+            event = parsed(table := json.loads(line))
             if table.get("order") in _INHERITED and (heirs := leavers.get(table["zone"])):
                 line = json.dumps(table | {"inherited_by": sorted({*heirs, *table.get("inherited_by", ())})}).encode()
             kept += [line + b"\n"] * (event.kind not in _REQUESTS and event.tick <= until_tick)

@@ -27,11 +27,13 @@ def note_restore(out: Path, index: int, restore: Restore, recorded_ticks: int) -
             finish_record(out, complete=False, **with_restore(Record(out).info, index, restore))
 
 
-def note_undone_orders(out: Path, zones: Collection[str], held_tick: int, first_tick: int) -> None:
+def note_undone_orders(
+    out: Path, zones: Collection[str], held_tick: int, first_tick: int, part: Scenario | None = None
+) -> None:
     """No disk has a tick after `held_tick`. Only that excuses an order: one that is lost otherwise is a breach."""
     if first_tick <= held_tick + _UNSAVED_TICKS:
         return
-    scenario, at_s, lines = Record(out).scenario, first_tick / TICKS_PER_S, []
+    scenario, at_s, lines = Record(out, part=part).scenario, first_tick / TICKS_PER_S, []
     orders = recorded_orders(scenario, zones)
     held, recorded = standing_orders(orders, held_tick + 1), standing_orders(orders, first_tick - 1)
     for key in sorted(recorded.keys() - held.keys()):
@@ -44,9 +46,9 @@ def note_undone_orders(out: Path, zones: Collection[str], held_tick: int, first_
     append_lines(out / layout.EVENTS, [{"at_s": at_s, "kind": "order", **each, "by_restore": True} for each in lines])
 
 
-def note_leap(out: Path, zones: Collection[str], leap: Leap, next_tick: int) -> None:
+def note_leap(out: Path, zones: Collection[str], leap: Leap, next_tick: int, part: Scenario | None = None) -> None:
     """The timed orders go on as if those ticks had not been, as they do on the hosts."""
-    scenario, at_s = Record(out).scenario, next_tick / TICKS_PER_S
+    scenario, at_s = Record(out, part=part).scenario, next_tick / TICKS_PER_S
     standing = standing_orders(recorded_orders(scenario, zones), leap.from_tick).values()
     lines = [
         {"at_s": at_s, "kind": "order", **fields, "by_restore": True}
