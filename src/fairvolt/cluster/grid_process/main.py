@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Collection
 from contextlib import ExitStack, closing, suppress
+from dataclasses import replace
 from functools import cache, partial
 from operator import attrgetter
 from pathlib import Path
@@ -18,13 +19,14 @@ import numpy as np
 from fairvolt.cluster.grid_process.backing import Replaced, voters
 from fairvolt.cluster.grid_process.closing import ENDED
 from fairvolt.cluster.grid_process.feed import Feed
-from fairvolt.cluster.grid_process.head_start import HeadStart, written_scenario
+from fairvolt.cluster.grid_process.head_start import HeadStart
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.last_save import note_path
 from fairvolt.cluster.grid_process.leap_guard import LeapGuard
 from fairvolt.cluster.grid_process.names import NAME, OtherCells
+from fairvolt.cluster.grid_process.operator_watch import IS_STARTING
 from fairvolt.cluster.grid_process.order_notes import answer_about_orders
 from fairvolt.cluster.grid_process.pace import PACE, Pace, turn_s
 from fairvolt.cluster.grid_process.part import Part
@@ -44,14 +46,16 @@ from fairvolt.cluster.grid_process.record import (
 from fairvolt.cluster.grid_process.recorder_process import RecorderProcess
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.scout import Scout
+from fairvolt.cluster.grid_process.share import share_from_tables, stored_share
 from fairvolt.cluster.grid_process.shelving import last_record, seal_shelved, stage_in, stage_of, writing
 from fairvolt.cluster.grid_process.timing import LATE_S, Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
-from fairvolt.cluster.grid_process.whole_fleet import inherited, whole_fleet
+from fairvolt.cluster.grid_process.whole_fleet import copies_for_a_record, whole_fleet
 from fairvolt.compiled import load_kernels
 from fairvolt.control.registry.placement import Placement
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
+from fairvolt.host.api_server import Json, Reply
 from fairvolt.host.changeover import Changeover
 from fairvolt.logs import log
 from fairvolt.memory import give_memory_back, reuse_large_arrays
@@ -120,7 +124,7 @@ class GridProcess:
             raise InputError(f"there is no grid process {index}: this cluster has 0 to {plan['grids'] - 1}")
         for host in set(given_up).difference(range(plan["hosts"])):
             raise InputError(f"there is no host {host}: this cluster has hosts 0 to {plan['hosts'] - 1}")
-        if not (inherited(folder) or head_start.tables(plan)) and (edit := folder.scenario_edit()):
+        if "launched" not in plan and (edit := folder.scenario_edit(at_a_glance=True)):
             raise InputError(edit)
         ready_kernels()
         addresses = folder.addresses()
@@ -137,6 +141,7 @@ class GridProcess:
         self._blocks: list[tuple] = []  # each with its region's number
         self._run = secrets.randbits(31) + 1  # names this start, for `shows_handover`
         self._has_noted_run: Callable[[int], bool] = lambda run: True
+        self._is_recorder_loading = True
         self._is_idle = threading.Event()
         self._is_idle.set()
         with ExitStack() as self._held:
@@ -191,25 +196,24 @@ class GridProcess:
         folder, index, out, plan = self._folder, self._index, self._out, self._plan
         self._endpoint.generations.keep_in(data)
         self._endpoint.generations.edition, self._limits = edition_on_wire(plan, plan["edition"]), ChangedLimits(plan)
-        known, written = self._head_start.tables(plan) or (None, {})
-        regions, placement, host = whole_fleet(folder, known)
+        self._share = share = stored_share(folder, index) or share_from_tables(folder, index)
         if (later := folder.following() or folder.after_other_cells()) and stage_of(later.plan()) != stage_of(plan):
-            self._head_start.prepare(folder, regions)
-        self._scenario = scenario = regions.scenario
-        asked_bytes = asked_budget(out, plan["cluster"], scenario, *self._record_options)
+            self._head_start.prepare()
+        self._scenario = scenario = share.scenario
+        asked_bytes = asked_budget(out, plan["cluster"], scenario, *self._record_options, share.region_sizes)
         self._state = state = InverterState(data, self._note)
         self._part = part = Part(
-            scenario, host, self._numbers, lambda *sunk: self._blocks.append(sunk), self._tick, regions
+            scenario, share.host, self._numbers, lambda *sunk: self._blocks.append(sunk), self._tick, share.regions
         )
-        own, address, hosts = part.as_scenario(), self._endpoint.address, list(part.host_rows)
+        address, hosts = self._endpoint.address, list(part.host_rows)
         recorded = earlier_joins(out, self._plan["cluster"], state.predates_ledger)
         ledger = ledger_path(data, out)
         if state.found and state.predates_ledger:
-            take_over_joins(recorded, own, state.found.nameplates["device"], ledger)
+            take_over_joins(recorded, scenario, state.found.nameplates["device"], ledger)
         self._budget, has_record = None, True
         try:
-            files = written.copy if written else partial(written_scenario, folder, plan)
-            self._held.enter_context(open_record(out, scenario, plan, host, asked_bytes, self._tick, files))
+            fleet = partial(copies_for_a_record, folder, sum(share.region_sizes.values())), partial(whole_fleet, folder)
+            self._held.enter_context(open_record(out, scenario, plan, share.host, asked_bytes, self._tick, *fleet))
         except (InputError, OSError) as error:
             if not last_record(out, plan["cluster"]):
                 raise
@@ -217,17 +221,9 @@ class GridProcess:
             has_record = False
         else:
             self._budget = self._budget_of(asked_bytes)
-        if "launched" in plan:
-            self._feed.put(
-                Brief(index, out, folder.of_whole_fleet(), dict.fromkeys(part.regions), None, self._budget, has_record)
-            )
-        else:
-            whole = None if index else scenario
-            self._feed.put(
-                Brief(index, out, folder.of_whole_fleet(), dict(part.regions), whole, self._budget, has_record)
-            )
+        self._feed.put(Brief(index, out, folder.of_whole_fleet(), replace(share), self._budget, has_record))
 
-        ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
+        ids = range(share.last_id + 1 + index, _END_OF_IDS, self._plan["grids"])
         cell = (cells := folder.cells()).of_grid(index)
         ring = Placement.ring(plan["hosts"], plan["spare"], cell.hosts)
         self._keepers = keepers_of(holders := holders_of(part, ring, plan["edition"] > 0))
@@ -239,17 +235,17 @@ class GridProcess:
         outside = OtherCells(CellNames(len(cells), cell.number), elsewhere, self._endpoint.missing)
         company = Company(voting, self._others, send, self._endpoint.wake, planner.plan, await_idle, outside)
         with listening(address):
-            sites = own, part.hosts_of(own), ids, ledger, placement, company, same_tables(plan).last_id
+            sites = scenario, share.host, ids, ledger, folder.device_names(), company, same_tables(plan).last_id
             self._site = InstallApi(address, self._keyring, *sites)
         self._held.callback(self._site.close)
-        self._site.recorded, self._site.last_table_id = recorded, int(scenario.devices.id[-1])
+        self._site.recorded, self._site.last_table_id = recorded, share.last_id
         self._site.closing.is_tied_to_the_fleet = lambda: self.plays_operator or has_other_writers(out, index)
         self._site.closing.edition, self._site.closing.placement = plan["edition"], plan["placement"]
         self._site.closing.may_move = bool(folder.following()) and plan["coming_placement"] > plan["placement"]
         self._site.closing.edition_id = edition_id(plan, plan["edition"])
         self._site.closing.awaits_handover = plan["coming_placement"] > plan["placement"] or bool(folder.following())
         self._site.closing.tick = lambda: self._tick
-        self._site.other_posts[ORDERS_PATH] = partial(answer_about_orders, out, scenario, lambda: self._tick)
+        self._site.other_posts[ORDERS_PATH] = self._answer_about_orders
         self._install()
         self._recorded_ticks = recorded_ticks = recorded_end_tick(out, list(part.regions.values()))
         if not recorded_ticks:
@@ -273,7 +269,12 @@ class GridProcess:
         if not record.rolls:
             return None
         total_bytes = asked_bytes if gigabytes and asked_bytes else record.info["budget_bytes"]
-        return Budget(self._out, self._scenario, total_bytes)
+        return Budget(self._out, self._share.region_sizes, total_bytes)
+
+    def _answer_about_orders(self, message: Json) -> Reply:
+        reply = answer_about_orders(self._out, self._scenario, lambda: self._tick, message)
+        is_starting = self._is_recorder_loading and "clock_s" in reply.body
+        return reply._replace(body=reply.body | {IS_STARTING: True}) if is_starting else reply
 
     @property
     def _tick(self) -> int:
@@ -286,7 +287,7 @@ class GridProcess:
 
     def take_part_in(self, changeover: Changeover) -> None:
         changeover.generations, changeover.awaits = self._endpoint.generations, self._handover_wait
-        changeover.get_ready = self._head_start.prepare_edition
+        changeover.get_ready = lambda _: self._head_start.prepare()
         self._site.first_route, self._has_noted_run = changeover.route, changeover.has_noted_run
 
     def _handover_wait(self) -> str:
@@ -445,7 +446,7 @@ class GridProcess:
                 self._site.backing.hear(datagram)
             elif datagram.kind == Kind.UNHEARD:
                 line = self._hearing.line(datagram.sender, datagram.tick, rows_of([datagram], UNHEARD))
-                if line and (self._budget or datagram.sender not in self._part.hosts_of_earlier_regions):
+                if line and (self._budget or datagram.sender not in self._share.hosts_of_earlier_regions):
                     self._feed.put("hearing", line)
             elif self._answer_rows < most:
                 self._answers.append(datagram)
@@ -600,10 +601,12 @@ class GridProcess:
     def _add_event(self, line: bytes) -> None:
         self._event_number += 1
         try:
-            event = parse_event(json.loads(line), self._scenario, self._event_number - 1)
+            table, number = json.loads(line), self._event_number - 1
+            event = parse_event(table, self._scenario, number, is_part=not self._share.is_whole)
         except ValueError as error:
             log("bad_event", level="warning", file=str(self._out / layout.EVENTS), problem=str(error))
             return
         if event.kind != "order":  # which only the audit reads, and which may come by the thousand
             self._part.add(event)
-            self._feed.put("event", event)
+        if event.kind in REQUEST_KINDS:
+            self._feed.put("request", table, number)

@@ -11,7 +11,7 @@ from itertools import cycle, filterfalse
 from pathlib import Path
 from typing import NamedTuple
 
-from fairvolt.cluster.grid_process.operator_watch import OperatorWatch
+from fairvolt.cluster.grid_process.operator_watch import IS_STARTING, OperatorWatch
 from fairvolt.cluster.grid_process.share import GridShare
 from fairvolt.cluster.grid_process.undone_orders import recorded_orders, standing_orders
 from fairvolt.control.orders.order import Order, OrderKind, order_in, orders_in, sweep_of
@@ -141,7 +141,8 @@ class MissedOrders:
         self._grid.note_events([*filterfalse(is_limit, lines)])
 
     def _operators_clock_s(self) -> float | None:
-        return self._call(self._addresses.grids[0], {"zone": 0}).get("clock_s")
+        reply = self._call(self._addresses.grids[0], {"zone": 0})
+        return None if reply.get(IS_STARTING) else reply.get("clock_s")
 
     def _note_unreached(self, first_tick: int | None, end_tick: int | None) -> None:
         if self._grid.number:

@@ -13,7 +13,7 @@ from fairvolt.grid.simulator import Grid
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.links import rows_of_each
 from fairvolt.scenario.model import Event, Scenario
-from fairvolt.scenario.regions import Regions, subset
+from fairvolt.scenario.regions import Regions
 from fairvolt.units import Array
 
 _PHYSICAL_KINDS = ("solar", "load", "source", "sensor")
@@ -35,9 +35,7 @@ class Part:
         self._scenario, self._host = scenario, host
         self._every_region = every_region = every_region or Regions(scenario)
         self.regions = {number: every_region[number] for number in numbers}
-        self._whole = len(numbers) == len(every_region)
         self._hosts = {number: self.hosts_of(region) for number, region in self.regions.items()}
-        self.hosts_of_earlier_regions = set(np.unique(host[every_region.of_device < min(numbers)]).tolist())
         self._grids = {n: Grid(region, partial(sink, n), first_tick=first_tick) for n, region in self.regions.items()}
         self._index()
 
@@ -62,11 +60,6 @@ class Part:
 
     def hosts_by_id(self, ids: Array) -> Array:
         return self._sorted_hosts[self._sorted_ids.searchsorted(ids)]
-
-    def as_scenario(self) -> Scenario:
-        if self._whole:
-            return self._scenario
-        return subset(self._scenario, np.sort(np.concatenate([self._every_region.bus_rows[n] for n in self.regions])))
 
     @property
     def commits(self) -> int:

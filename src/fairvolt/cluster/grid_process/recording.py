@@ -3,6 +3,7 @@
 It ends when its input does, so it finishes the record even if the grid process is killed.
 """
 
+import math
 import os
 import signal
 import sys
@@ -35,14 +36,16 @@ from fairvolt.files import append_lines
 from fairvolt.logs import json_log, log
 from fairvolt.operator.log import Json
 from fairvolt.operator.scripted import HttpOperator
+from fairvolt.operator.scripted_orders import scripted_orders
 from fairvolt.record import layout
 from fairvolt.record.budget import Budget
-from fairvolt.record.operator_absences import note_operator
+from fairvolt.record.operator_absences import note_operator, note_starting
 from fairvolt.record.rolling_write import DetailRecorder
 from fairvolt.record.starts import Restore
 from fairvolt.record.write import Recorder
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.service import STOP_SIGNALS, usage
 
@@ -125,6 +128,7 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
         disk.write(partial(note_running, budget_bytes=brief.budget.total_bytes), brief.out, brief.index, True)
     own, regions = brief.share.scenario, {number: brief.share.regions[number] for number in brief.share.numbers}
     undone, missed, reached_tick = UndoneJoins(brief.out, list(regions)), None, 0
+    first_tick: int | None = None  # of this start, and 0 once the operator has had its chance to begin
     with ExitStack() as held:
         zones = {region.zones[zone] for region in regions.values() for zone in set(region.devices.zone.tolist())}
         roller = brief.budget and held.enter_context(closing(Roller(brief.out, brief.index, regions, brief.budget)))
@@ -154,6 +158,7 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                     has_listed = True
                 case ("restart", tick):
                     disk.write(note_restart, brief.out, brief.index, tick)
+                    first_tick = tick if first_tick is None else first_tick
                     if brief.index == 0 and regions:
                         disk.write(note_absence, regions, reached_tick, tick)
                     if regions and not missed:
@@ -181,6 +186,9 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                     origin_s = seconds
                     if brief.index == 0 and not operator:
                         operator = new_operator(held)
+                    if operator and first_tick and scripted_orders(own):
+                        disk.write(note_starting, brief.out, range(first_tick, math.ceil(now_s() * TICKS_PER_S)))
+                    first_tick = 0
                     if operator:
                         operator.client.follow(moved)
                 case ("request", table, number) if operator:
