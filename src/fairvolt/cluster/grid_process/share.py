@@ -53,7 +53,7 @@ def cut_shares(fleet: WholeFleet, region_grids: list[int]) -> Callable[[int], Gr
     parts, sizes = regions.together(numbers), region_sizes(regions)
 
     def cut(grid: int) -> GridShare:
-        rows, host = parts.bus_rows[grid], fleet.host[parts.device_rows[grid]]
+        rows, host = parts.bus_rows[grid], fleet.host[parts.device_rows[grid]].astype(int)
         requests = [each.buses for each in whole.events if each.kind in REQUEST_KINDS and not grid and len(parts) > 1]
         return GridShare(
             scenario=parts[grid],
