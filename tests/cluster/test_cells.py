@@ -82,7 +82,7 @@ def test_no_share_or_zone_names_a_machine_of_another_cell(tmp_path):
 
 def test_an_added_host_takes_over_in_the_cell_of_a_drained_one_and_no_other_cell_stirs():
     regions = Regions(TOWN)
-    _, before, grid, region_grids, cells = placed(regions, 18, 3)
+    _, before, grid, region_grids, cells, _ = placed(regions, 18, 3)
     drained = cells[1].hosts[2]
     later = next_cells(cells, grid, addresses := listed(19, [drained]), {18})
     assert later.of_hosts == (*cells.of_hosts, 1)

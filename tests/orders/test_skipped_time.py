@@ -116,7 +116,7 @@ def test_a_tick_that_was_held_up_is_followed_by_no_leap():
 def test_the_record_is_told_for_how_long_the_pause_goes_on(tmp_path, monkeypatch):
     given = [order(5, "pause", TABLES.zones[0], id=name, held_by=["d0"], **end) for name, end in LENGTHS.items()]
     record = SimpleNamespace(scenario=with_events(TABLES, given))
-    monkeypatch.setattr("fairvolt.cluster.grid_process.undone_orders.Record", lambda _: record)
+    monkeypatch.setattr("fairvolt.cluster.grid_process.undone_orders.Record", lambda _, part: record)
     note_leap(tmp_path, TABLES.zones, Leap(99, 400), 500)
     (line,) = map(json.loads, (tmp_path / layout.EVENTS).read_text().splitlines())
     assert (line["id"], line["at_s"], line["for_s"]) == ("cut short", 50, pytest.approx(25))
