@@ -56,7 +56,12 @@ def exchange(original, copy, rows, tick):
 def test_rows_are_exact_through_loss_repeats_delays_restarts_and_twins(seed):
     rng, chance = np.random.default_rng(seed), random.Random(seed)
     loss, most_delay = chance.choice([0, 0.05, 0.5]), chance.choice([0, 1, 3, 8])
-    rows, copies, sent, flying = table(chance.choice([19, 33, 300, 900])), [Copy(FORM), Copy(FORM)], {}, []
+    rows, copies, sent, flying = (
+        table(chance.choice([chance.randint(19, 99), chance.randint(100, 900)])),
+        [Copy(FORM), Copy(FORM)],
+        {},
+        [],
+    )
     original, listening, arrivals = Original(FORM, len(rows)), 0, 0
 
     def fly(tick, *message):
@@ -113,10 +118,22 @@ def test_a_lost_datagram_costs_only_its_own_rows_and_only_in_its_own_tick():
     assert exchange(original, copy, rows, 2)[0].tobytes() == rows.tobytes()
 
 
+def test_a_receipt_vouches_for_no_row_that_is_missing():
+    for count in range(19, 400):
+        (original, copy), rows = settled(count), table(count, 1)
+        rows.view("u4")[:] += 1
+        *early, last = datagrams(original, rows, 1)
+        taken(copy, b"".join(early), 1, count)
+        taken(copy, datagrams(original, table(count, 2), 2)[0], 2, count)
+        first_missing = np.frombuffer(last, "u4")[3]
+        assert copy.receipt()["editions"][0, first_missing // -(-count // 32) :].max() == 1
+
+
 def test_a_link_that_is_too_narrow_for_whole_rows_catches_up():
-    original, copy = Original(FORM, 2000), Copy(FORM)
+    original, copy, rows = Original(FORM, 2000), Copy(FORM), stirred(table(2000), 0, np.random.default_rng(0), 1)
     for tick in range(20):
-        arrived = taken(copy, b"".join(datagrams(original, table(2000, tick), tick)[:20]), tick, 2000)
+        rows["tick"] = tick
+        arrived = taken(copy, b"".join(datagrams(original, rows, tick)[:20]), tick, 2000)
         if (receipt := copy.receipt()) is not None:
             original.hear(receipt[0])
     assert len(arrived) == 2000

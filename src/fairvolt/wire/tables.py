@@ -3,6 +3,7 @@
 The receiver keeps a copy of the sender's table, and reports the edition that each stripe of its rows has reached. The
 sender sends the present value of each word that has changed since then. So a datagram makes its rows exact, whatever
 was lost, repeated or overtaken before it. Changes name the copy whose report they count from, and no other takes them.
+Until the first report they count from edition 0, which is all zeros on both sides.
 journal/decisions/only-what-has-changed.md
 """
 
@@ -68,9 +69,8 @@ class Original:
         self.form, self._table = form, form.new_table(rows)
         self._head = np.array([_new_name(), _NO_COPY, 0], WORD)
         self._masks = np.zeros((_EDITIONS_REMEMBERED, rows), WORD)
-        self._unheard = np.zeros(rows, WORD)
+        self._unheard, self._ever_changed = np.zeros((2, rows), WORD)
         self._reported = np.zeros(_STRIPES, WORD)
-        self._whole = 2 ** self._table.rows.shape[1] - 1
 
     def __len__(self) -> int:
         return len(self._unheard)
@@ -82,8 +82,7 @@ class Original:
         latest, width = edition % _EDITIONS_REMEMBERED, table.rows.shape[1]
         note_changes(table, rows.view(WORD).reshape(-1, width), tick, self._masks[latest])
         name_unheard(self._masks, latest, table.stripe_rows, edition - self._reported, self._unheard)
-        if not self._reported.all():
-            self._unheard[(self._reported == 0).repeat(table.stripe_rows)[: len(self)]] = self._whole
+        self._ever_changed |= self._masks[latest]
         words = np.empty((len(self) // ((room - HEAD_WORDS) // (1 + width)) + 1) * room, WORD)
         return words[: write_changes(table, self._unheard, self._head, room, words)]
 
@@ -91,7 +90,7 @@ class Original:
         stream, copy, editions = receipt["stream"], receipt["copy"], receipt["editions"]
         if stream == self._head[STREAM] and editions.max() <= self._head[EDITION]:
             if copy != self._head[COPY]:
-                self._head[COPY], self._reported[:], self._unheard[:] = copy, 0, self._whole
+                self._head[COPY], self._reported[:], self._unheard[:] = copy, 0, self._ever_changed
             np.maximum(self._reported, editions, out=self._reported)
 
 
@@ -104,7 +103,6 @@ class Copy:
 
     def _begin(self, rows: int) -> None:
         self._name, self._table, self._editions = _new_name(), self.form.new_table(rows), np.zeros(rows, WORD)
-        self._stripe_starts = np.minimum(np.arange(_STRIPES) * self._table.stripe_rows, rows - 1)
         self._latest = self._receipted = 0
         self._is_passed_over = False
 
@@ -137,7 +135,8 @@ class Copy:
             return None
         is_over = self._editions[-1] == self._latest
         self._is_passed_over, self._receipted = False, self._latest - (not is_over)
-        editions = np.minimum.reduceat(self._editions, self._stripe_starts)
+        editions, starts = np.zeros(_STRIPES, WORD), np.arange(0, len(self._editions), self._table.stripe_rows)
+        editions[: len(starts)] = np.minimum.reduceat(self._editions, starts)
         return np.array([(self._stream, self._name, editions)], RECEIPT)
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import os
 import pickle
 import queue
 import threading
@@ -13,6 +14,7 @@ import numpy as np
 from fairvolt.units import Array
 
 _PIPE_BYTES = 1 << 20
+_MOST_PARTS = os.sysconf("SC_IOV_MAX")
 
 
 class Feed:
@@ -62,8 +64,13 @@ def send(pipe: IO[bytes], *message: Any) -> None:
     """Arrays are sent apart from the pickle, since unpickling from a pipe would copy each several times."""
     arrays: list[pickle.PickleBuffer] = []
     parts = [memoryview(pickle.dumps(message, 5, buffer_callback=arrays.append)), *(each.raw() for each in arrays)]
-    pipe.writelines([np.array([len(parts), *map(len, parts)], np.int64).data, *parts])
-    pipe.flush()
+    parts.insert(0, np.array([len(parts), *map(len, parts)], np.int64).data.cast("B"))
+    # In one call, since this thread would take the interpreter from the tick's after each.
+    while parts:
+        written = os.writev(pipe.fileno(), parts[:_MOST_PARTS])
+        while parts and written >= len(parts[0]):
+            written -= len(parts.pop(0))
+        parts[:1] = [part[written:] for part in parts[:1]]
 
 
 def _read(pipe: Any, count: int, kind: type) -> Array:
