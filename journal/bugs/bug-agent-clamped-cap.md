@@ -19,6 +19,8 @@ The record drops the value from before a write once that write has shown. So a c
 | Probe the lowest cap | It would drop each roof to nothing at `engage`, and says nothing of rounding. |
 | Warn at the release | The roof would still give 500 of 5400 W. |
 
+**A later find.** The outside case clamped-cap-outlasts-release failed in 1 of 4 runs. The link's return gives the box a new lease, so it may write nothing until its witnesses have answered. That fell between the trial's two writes, and the next trial took the 510 W that were left for the installer's. A cap that is 2% above what the inverter makes now counts as the agent's too.
+
 **Cost.** One more change of the record for each cut, and up to three writes to flash for each trial.
 
 **Left.** An installer who sets the very value of the clamp during such an outage loses it at the release. So does one whose cap is on trial when the box dies.

@@ -84,3 +84,23 @@ def test_no_trial_moves_a_cap_that_an_installer_has_set_after_the_agents_was_kep
     box.restart()
     box.release()
     assert (changed(box), box.written("WMax")) == ({CAP: 3000}, [])
+
+
+def test_nor_does_what_a_trial_has_left_that_was_cut_short_too(box):
+    box = cut_off_at_the_clamp(box)
+    take_write, fenced = box.server._take_write, []
+
+    def fencing(*write):
+        refusal = take_write(*write)
+        if box.server.get(*CAP) == 510 and not fenced:
+            fenced.append(write)
+            box.state.may_write = False
+        return refusal
+
+    box.server._take_write, box.is_down = fencing, False
+    box.drive(0, 0, lambda: fenced, scale=0)
+    box.drive(0, 0, after(1), scale=0)
+    box.state.may_write = True
+    box.drive(0, 0, after(3), scale=0)
+    box.release()
+    assert changed(box) == {}

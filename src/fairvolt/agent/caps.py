@@ -129,14 +129,16 @@ class Caps:
         """Whether it comes to the value that it shows when it is asked that again. It is left at that value.
 
         An installer's value looks the same. It is moved a little first, since an inverter may also ignore a write.
+        A trial that was cut short has left it moved.
         """
-        shown, step = self._inverter.stated[point], self._registers.step(point) or 1
+        shown = self._inverter.stated[point]
         try:
-            for value in (shown + max(_ROUNDING * shown, step), asked):
+            for value in (self._moved(point, shown), asked):
                 write_lasting(self._registers, self._controls, {point: shown}, {point: self.rounded(point, value)})
                 if value != asked and is_same_cap(self._shown(point), shown):
                     return False
-            return is_same_cap(self._shown(point), shown)
+            made = self._shown(point)
+            return is_same_cap(made, shown) or is_same_cap(self._moved(point, made), shown)
         except Refused as refusal:
             if not refusal.for_good:
                 raise
@@ -144,6 +146,9 @@ class Caps:
         finally:
             if self._shown(point) != shown:
                 self._registers.store_slowly({point: shown})
+
+    def _moved(self, point: Point, value: float) -> float:
+        return self.rounded(point, value + max(_ROUNDING * value, self._registers.step(point) or 1))
 
     def _shown(self, point: Point) -> float:
         return self._registers.fetch([point])[point] or 0
