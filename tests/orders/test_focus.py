@@ -119,6 +119,23 @@ def test_hosts_of_an_earlier_release_are_asked_in_their_own_terms(tmp_path, monk
     assert office.do("pause", "--all-zones")[0] == 0 and office.bench.orders.why_idle(0)
 
 
+@pytest.mark.parametrize("has_stale_host", [False, True])
+def test_a_list_of_orders_reads_history_only_if_hosts_differ(has_stale_host, tmp_path, monkeypatch, capsys):
+    def reply(host, request):
+        told.extend((answer := usual(host, request))["signed"])
+        return answer | {"signed": earlier} if has_stale_host and (host, request.zone) == (0, 0) else answer
+
+    office, told = Office(tmp_path / "cluster", monkeypatch, capsys), []
+    for name in ("kept", "ended"):
+        assert office.do("reserve", "50%", "--zone", office.zone, "--id", name)[0] == 0
+    earlier, usual = office._reply(0, parse_orders({"zone": 0}))["signed"], office._reply
+    assert office.do("resume", "ended", "--zone", office.zone)[0] == 0
+    monkeypatch.setattr(office, "_reply", reply)
+    code, listed = office.do("orders")
+    assert (code, "kept" in listed, "ended" in listed, len({*told})) == (0, True, False, 1 + has_stale_host)
+    assert "ended" in office.do("orders", "--history")[1]
+
+
 def test_a_question_that_only_claims_to_precede_an_order_ranks_behind_every_signed_one():
     text = Signer(KEY).signed(spent(1)[0].fact()).encode().hex()
     signed, claiming, reading = (

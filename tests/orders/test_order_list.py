@@ -26,7 +26,7 @@ def test_a_zone_is_unsure_while_only_its_stores_answer(tmp_path, monkeypatch):
 @pytest.mark.parametrize("terms", [{"order": "pause"}, {"order": "limit", "share": 0.5}])
 def test_a_history_says_so_if_it_may_lack_replaced_limits(tmp_path, monkeypatch, capsys, terms):
     order = {"zone": ZONE, "id": "a", "state": "in force", "obeyed_by": 1, "left_s": None} | terms
-    monkeypatch.setattr(order_list, "list_orders", lambda *_: order_list.OrderList([order], {}, {}, {}))
+    monkeypatch.setattr(order_list, "list_orders", lambda *_, **__: order_list.OrderList([order], {}, {}, {}))
     folder = prepare(sunny(600), tmp_path / "cluster", "corridor", hosts=3)
     assert main(["orders", "--history", "--cluster", str(folder.path)]) == 0
     assert ("only in the machines' logs" in capsys.readouterr().err) == ("share" in terms)

@@ -162,3 +162,52 @@ def test_an_erasure_waits_for_the_item_that_justifies_it():
 def test_a_letter_is_read_whole_or_not_at_all(letter):
     assert decoded_letter(data := letter.encode()) == letter
     assert decoded_letter(data[:-1]) is decoded_letter(b"?" + data) is decoded_letter(b"") is None
+
+
+def test_they_lose_nothing_if_every_bucket_counts_as_large(monkeypatch):
+    monkeypatch.setattr("fairvolt.store.replica._LARGE_BUCKET", 0)
+    monkeypatch.setattr("fairvolt.store.replica._ITEMS_PER_STEP", 2)
+    assert sum((Schedule(seed).run() for seed in range(100, 130)), Counter())["gets"] > 100
+
+
+def with_history(count, items):
+    cell, replicas = started(count)
+    for replica in replicas:
+        for number in range(items):
+            replica.put(Item(Key(number % 200, PLAIN, number), 1, bytes(100)))
+    cell.run(5)
+    cell.sent_bytes = 0
+    return cell, replicas
+
+
+def test_what_a_peer_has_missed_costs_no_more_after_a_long_history():
+    cell, replicas = with_history(3, 10_000)
+    for zone in range(200):
+        replicas[0].put(Item(Key(zone, PLAIN, 2**31), 1, bytes(100)))
+    cell.run(20)
+    assert len({replica.table.digest for replica in replicas}) == 1 and cell.sent_bytes < 12 * 200 * 130
+
+
+def test_no_history_is_sent_while_all_are_given_the_same_at_different_speeds():
+    cell, replicas = with_history(5, 10_000)
+    for step in range(10):
+        for replica in replicas:
+            for zone in range(min(step * (23 + 7 * replica.member), 200)):
+                replica.put(Item(Key(zone, PLAIN, 2**31), 1, bytes(100)))
+        cell.run(1)
+    cell.run(20)
+    assert len({replica.table.digest for replica in replicas}) == 1
+    assert cell.sent_bytes < 3000 * 130
+
+
+def test_large_buckets_that_differ_are_sent_a_few_in_a_step():
+    cell, replicas = with_history(5, 10_000)
+    for zone in range(200):
+        for replica in replicas:
+            replica.put(Item(Key(zone, PLAIN, 2**31 + replica.member), 1, bytes(100)))
+    most_bytes = 0
+    while len({replica.table.digest for replica in replicas}) > 1 and cell.now < 500:
+        cell.sent_bytes = 0
+        cell.run(1)
+        most_bytes = max(most_bytes, cell.sent_bytes)
+    assert cell.now < 500 and most_bytes < 5 * 800 * 130

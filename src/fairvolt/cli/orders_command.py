@@ -22,7 +22,7 @@ def main(args: argparse.Namespace) -> int:
 
     client, zones = connect(args), cluster_folder(args).zones()
     asked = {name: zones[name] for name in zone_names(args.zone, zones) or zones}
-    orders, unsure, *_ = list_orders(client, asked, time.monotonic() + args.timeout)
+    orders, unsure, *_ = list_orders(client, asked, time.monotonic() + args.timeout, with_history=args.history)
     # One that a controller still obeys has not ended for whoever works on its line.
     shown = [order for order in orders if args.history or order["state"] == IN_FORCE or order["obeyed_by"]]
     for order in shown:

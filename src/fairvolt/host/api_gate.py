@@ -10,6 +10,7 @@ from fairvolt.control.facts.fact import Fact
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import (
     DEVICES_PATH,
+    FOCUS_FIELDS,
     HANDOVER_PATH,
     KEYS_PATH,
     MESH_PATH,
@@ -140,7 +141,6 @@ def _asks_for_orders(request: HttpRequest) -> bool:
     with suppress(InputError):
         if request.path == ORDERS_PATH:
             is_list = (message := request.json_object()).keys() == {"zones"}
-            return all(
-                each.keys() == {"zone"} for each in (list_field(message, "zones", dict) if is_list else [message])
-            )
+            asked = list_field(message, "zones", dict) if is_list else [message]
+            return all(each.keys() - {*FOCUS_FIELDS} == {"zone"} for each in asked)
     return False

@@ -44,9 +44,9 @@ class OrderStates:
     ) -> list[dict[str, Any]]:
         """If it `is_brief`, controllers whose states are alike share one, which names the others.
 
-        Under a `focus`, it lists only the limits that are meant.
+        Under a `focus` that does not look ahead, it lists only the limits that are meant.
         """
-        meant = focus.ids_with(given) if focus else None
+        meant = focus.ids_with(given) if focus and not focus.looks_ahead else None
         node, names, members = self._node, self._names, {*map(member_named, given)}
         hosts, stores = node.placement.hosts[rows].tolist(), node.keeping.stores
         unsynced = {host for host in stores.keys() & hosts if not all(map(stores[host].has_synced, given))}

@@ -45,6 +45,7 @@ _MOST_LOOKUPS = 8  # for more names than that, one list of all that were install
 _ORDER_WAIT_S = 1.5  # a host answers between two ticks, and one that hangs must not hold up its zone
 _ZONE_WAIT_S = 0.01
 _SPARED_WAITS = 2  # so a hurried client spends at most a third of its time on a machine that hangs
+_FROM_AN_EARLIER_RELEASE = HTTPStatus.BAD_REQUEST, HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND  # to an unknown field
 _NOT_TAKEN_IN = {"status": "retry", "reason": "it is installed, but its host has yet to take it in"}
 
 
@@ -199,7 +200,7 @@ class Client:
     def _statuses_on(self, address: tuple[str, int]) -> Json:
         """Devices with the same orders share one list of them."""
         code, answer = self._call(address, DEVICES_PATH, None if self.has_agents else ALL_BRIEFLY)
-        if code in (HTTPStatus.BAD_REQUEST, HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND):  # as an earlier release does
+        if code in _FROM_AN_EARLIER_RELEASE:
             return self._call(address, DEVICES_PATH)[1]
         orders = {state["device"]: state["orders"] for state in answer.get("devices", ()) if "orders" in state}
         for state in answer.get("devices", ()) if orders else ():
@@ -276,7 +277,7 @@ class Client:
         began_s, brief_s = time.monotonic(), _ORDER_WAIT_S + zones * _ZONE_WAIT_S
         wait_s = min(math.inf if address in self._slow else max(brief_s, deadline_s - began_s), WAIT_S + 1)
         code, answer = call(address, self._access, path, message, wait_s)
-        if code == HTTPStatus.BAD_REQUEST and (plain := without_focus(message)) != message:
+        if code in _FROM_AN_EARLIER_RELEASE and (plain := without_focus(message)) != message:
             code, answer = call(address, self._access, path, plain, wait_s)
         self._note(address, code, answer, waited_s=min(took_s := time.monotonic() - began_s, wait_s))
         (self._slow.add if code == HTTPStatus.OK and took_s > brief_s / 2 else self._slow.discard)(address)

@@ -24,6 +24,7 @@ from fairvolt.wire.zones import Zone
 IN_FORCE, RESUMED, RAN_OUT = "in force", "resumed", "ran out"
 
 _ASKED_FOR_REVOCATIONS = 2
+_UNSPENT = {"about": [], "ahead": True}
 
 
 class OrderList(NamedTuple):
@@ -33,9 +34,13 @@ class OrderList(NamedTuple):
     refused: dict[str, str]  # the zones of which a machine refused to, and why
 
 
-def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float, is_urgent: bool = False) -> OrderList:
-    """Ended ones too, until they are swept."""
-    views = view_zones(client, zones, deadline_s, is_urgent)
+def list_orders(
+    client: Client, zones: Mapping[str, Zone], deadline_s: float, is_urgent: bool = False, with_history: bool = True
+) -> OrderList:
+    """Ended ones too, until they are swept. Without history, it may lack those that no controller obeys."""
+    views = view_zones(client, zones, deadline_s, is_urgent, None if with_history else _UNSPENT)
+    if doubtful := {name: zones[name] for name, view in views.items() if _needs_history(view)}:
+        views |= view_zones(client, doubtful, deadline_s, is_urgent)
     return OrderList(
         described_orders(client, views),
         {name: view.why_partial for name, view in views.items() if not view.is_whole},
@@ -45,12 +50,12 @@ def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float, is
 
 
 def view_zones(
-    client: Client, zones: Mapping[str, Zone], deadline_s: float, is_urgent: bool = False
+    client: Client, zones: Mapping[str, Zone], deadline_s: float, is_urgent: bool = False, focus: Json | None = None
 ) -> dict[str, ZoneView]:
     """It asks once, and then until each view is whole or the deadline nears. Over a mesh, an urgent one is a sample."""
 
     def ask(host: int, names: list[str]) -> None:
-        messages = dict(enumerate({"zone": zones[name].number} for name in names))
+        messages = dict(enumerate({"zone": zones[name].number, **(focus or {})} for name in names))
         for at, reply in replies_of(client, ORDERS_PATH, host, messages, deadline_s=deadline_s if views else 0).items():
             replies[names[at]][host] = reply | {MACHINE: host}
 
@@ -92,6 +97,15 @@ def described_orders(client: Client, views: Mapping[str, ZoneView]) -> list[Json
         for name, view in views.items()
         for row in _described(view, clock_of(view, wall_clock_s), is_void)
     ]
+
+
+def _needs_history(view: ZoneView) -> bool:
+    """Whether an order that was left out may be the end of one that was told, or may still be obeyed."""
+    if not view.left_out("spent"):
+        return False
+    told = {id_ for order in map(order_in, view.signed) if order for id_ in listed_ids(order)}
+    do_all_agree = len({frozenset(reply["signed"]) for reply in view.replies if "signed" in reply}) == 1
+    return not (do_all_agree and all(told.issuperset(state["in_force"]) for state in view.states))
 
 
 def _to_ask_again(view: ZoneView) -> list[int]:

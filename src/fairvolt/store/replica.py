@@ -16,6 +16,9 @@ _ROUTINE_STEPS = 10  # between summaries while nothing changes. They make up for
 _REPEAT_STEPS, _MOST_REPEATS = 5, 4
 _MOST_TOLD = 16  # peers that are told of a change. They tell others in turn
 _ANSWER_BYTES = 16_000  # an answer takes no further bucket once it is this large
+_LARGE_BUCKET = 100  # items. A week of orders puts thousands into each
+_ITEMS_PER_STEP = 500  # of large buckets that are sent whole. To send or read one takes about 10 µs
+_MOST_PASSED = 512
 _CHECKS_PER_STEP = 60  # a signature takes 0.1 ms, and a tick's commands must not wait for thousands
 
 
@@ -59,6 +62,8 @@ class Replica:
         self._next_pull = boot << 32
         self._letters: list[tuple[int, Letter]] = []
         self._news: list[Item] = []
+        self._owed_items = 0
+        self._passed = deque[int](maxlen=_MOST_PASSED)  # digests that a large table has had, between two steps too
         items = {item.key: item for item in found}
         saved_history = unpacked_digests(items.pop(HISTORY_KEY).value) if HISTORY_KEY in items else ()
         self._writes = Writes(saved_history)
@@ -81,6 +86,8 @@ class Replica:
     def put(self, item: Item) -> None:
         """Stores an item that the caller has admitted. `Acknowledgment` says when it is safe."""
         if self.table.lacks(item):
+            if len(self.table.bucket(0)) > _LARGE_BUCKET:
+                self._passed.append(self.table.digest)
             self._writes.save(item)
             for key in self.table.take(item):
                 self._writes.erase(key)
@@ -122,6 +129,8 @@ class Replica:
         elif isinstance(letter, Answer):
             if pull and pull.number == letter.pull and pull.answer is None:
                 pull.answer, pull.unchecked = letter, deque(letter.items)
+        elif letter.digest in self._passed:  # the peer is being given the same, and would answer with whole buckets
+            self._history.add_inherited([letter.digest])
         elif not self.has_all_of(letter.digest):
             if pull:
                 pull.is_outdated, pull.repeats = True, 0
@@ -130,7 +139,7 @@ class Replica:
 
     def step(self) -> None:
         """About ten times a second."""
-        self._steps += 1
+        self._steps, self._owed_items = self._steps + 1, max(self._owed_items - _ITEMS_PER_STEP, 0)
         self._check_answers()
         awaited = self.silent_in(self._get) - {self.member} if self.is_getting else set()
         for peer in sorted(awaited):
@@ -172,16 +181,28 @@ class Replica:
         buckets, items, size = 0, list[Item](), 0
         for bucket in ((first + step) % BUCKETS for step in range(BUCKETS)):
             is_alike = self.table.bucket_digests[bucket] in (0, question.bucket_digests[bucket])
-            if question.buckets >> bucket & 1 and (is_alike or size < _ANSWER_BYTES):
+            if not (question.buckets >> bucket & 1 and (is_alike or size < _ANSWER_BYTES)):
+                continue
+            if (lacking := () if is_alike else self._to_send(bucket, question.bucket_digests[bucket])) is not None:
                 buckets |= 1 << bucket
-                if not is_alike:
-                    items += self.table.bucket(bucket)
-                    size += sum(len(item.value) for item in self.table.bucket(bucket))
+                items += lacking
+                size += sum(len(item.value) for item in lacking)
         history: tuple[int, ...] = ()
         if question.buckets == ALL_BUCKETS and not self.table.is_empty:
             self.name_table()
             history = self._history.latest
         return Answer(question.pull, self._era, self.counts, buckets, history, (*items,))
+
+    def _to_send(self, bucket: int, askers_digest: int) -> Collection[Item] | None:
+        """All that the asker may lack of a bucket. None if that has to wait for a later step."""
+        if len(whole := self.table.bucket(bucket)) <= _LARGE_BUCKET:
+            return whole
+        if (news := self.table.taken_since(bucket, askers_digest)) is not None:
+            return news
+        if self._owed_items >= _ITEMS_PER_STEP:
+            return None
+        self._owed_items += len(whole)
+        return whole
 
     def _check_answers(self) -> None:
         checks = _CHECKS_PER_STEP

@@ -1,13 +1,14 @@
 """One member's items in memory, with the digests by which two members find where they differ."""
 
 import zlib
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections import defaultdict, deque
+from collections.abc import Collection, Iterator, Mapping
 
 from fairvolt.store.items import Item, Key, Meaning
 
 BUCKETS = 64
 FIRST_DIGEST = 16  # users of a table's digest may give the numbers below it meanings of their own
+_REMEMBERED = 32  # changes of each bucket. An order to every zone of a cell makes about four
 
 
 class Table:
@@ -17,6 +18,7 @@ class Table:
         self._meaning = meaning
         self._shelves: dict[int, dict[Key, Item]] = defaultdict(dict)
         self._buckets: list[dict[Key, Item]] = [{} for _ in range(BUCKETS)]
+        self._changes = [deque[tuple[int, Key]](maxlen=_REMEMBERED) for _ in range(BUCKETS)]  # with the digest before
         self._sum = 0
         self.is_empty = True
         self.bucket_digests = [0] * BUCKETS
@@ -38,8 +40,17 @@ class Table:
     def shelf(self, number: int) -> Mapping[Key, Item]:
         return self._shelves.get(number, {})
 
-    def bucket(self, number: int) -> Iterable[Item]:
+    def bucket(self, number: int) -> Collection[Item]:
         return self._buckets[number].values()
+
+    def taken_since(self, number: int, digest: int) -> list[Item] | None:
+        """The items that a bucket has taken since it had that digest. None if it does not remember having had it."""
+        keys = set[Key]()
+        for before, key in reversed(self._changes[number]):
+            keys.add(key)
+            if before == digest:
+                return sorted(filter(None, map(self._buckets[number].get, keys)))
+        return None
 
     def lacks(self, item: Item) -> bool:
         held = (shelf := self.shelf(item.key.shelf)).get(item.key)
@@ -65,7 +76,8 @@ class Table:
     def _count(self, item: Item) -> None:
         """Adds the item to the digests, or takes it out again: XOR does both."""
         self._sum ^= (digest := item.digest())
-        self.bucket_digests[_bucket_of(item.key)] ^= digest
+        self._changes[bucket := _bucket_of(item.key)].append((self.bucket_digests[bucket], item.key))
+        self.bucket_digests[bucket] ^= digest
 
 
 def _bucket_of(key: Key) -> int:
