@@ -11,6 +11,7 @@ from orders.test_spent_orders import Host, counting, limit, spent
 from orders.test_whole_answers import Office
 from rigs.runs.ordered_zones import NAMES, NOON, order
 
+from fairvolt.cluster.grid_process.noted_orders import NotedOrders
 from fairvolt.cluster.grid_process.order_notes import note_orders
 from fairvolt.control.orders.order import order_in
 from fairvolt.host.api import _rank_of
@@ -19,6 +20,7 @@ from fairvolt.host.order_states import OrderStates
 from fairvolt.keys.signer import Signer, is_authorized
 from fairvolt.operator import client, drafting
 from fairvolt.operator.giving import Giving
+from fairvolt.scenario.order_events import order_id
 from fairvolt.wire.zones import Zone
 
 
@@ -154,8 +156,11 @@ def test_noting_an_order_reads_only_the_end_of_the_record(kind, terms, tmp_path)
     note_orders(tmp_path, NOON, tables)
     (path,) = tmp_path.iterdir()
     path.write_bytes(b" " * 20_000_000 + b"\n" + (line := path.read_bytes()))
+    noted = NotedOrders(tmp_path)
+    known = {*noted.latest()}
     before = read_bytes()
     note_orders(tmp_path, NOON, tables)
+    assert {*noted.latest()} == known == {(tables[0]["zone"], order_id("a"), False)}
     assert read_bytes() - before < 5_000_000 and path.read_bytes().count(line) == 1
 
 

@@ -11,6 +11,7 @@ from itertools import cycle, filterfalse
 from pathlib import Path
 from typing import NamedTuple
 
+from fairvolt.cluster.grid_process.noted_orders import NotedOrders, names_in
 from fairvolt.cluster.grid_process.operator_watch import IS_STARTING, OperatorWatch
 from fairvolt.cluster.grid_process.share import GridShare
 from fairvolt.cluster.grid_process.undone_orders import recorded_orders, standing_orders
@@ -61,6 +62,7 @@ class MissedOrders:
         self._folder, self._out, self._zones, self._grid = folder, out, zones, grid
         self._names = {number: name for number, name in enumerate(share.scenario.zones) if name in zones}
         self._scripted = [each for each in recorded_orders(share.scenario, zones) if "held_by" not in each.fields]
+        self._noted = NotedOrders(out)
         self.credential: Credential | None = None  # the grid process's latest
         self._access = lru_cache(1)(lambda credential: machines_access(folder, self._addresses, Keyring(credential)))
         self._closed, self._noting = threading.Event(), threading.Lock()
@@ -103,12 +105,7 @@ class MissedOrders:
         orders = [each for each in map(order_in, map(fact_from_text, texts)) if each and each.zone in self._names]
         if not orders:
             return set()
-        noted = [each for each in Record(self._out).added_events() if each.get("kind") == "order"]
-        known = {
-            (fields["zone"], order_id(name), "ends" in fields)
-            for fields in (*map(with_id, self._scripted), *noted)
-            for name in fields.get("ends") or [fields.get("id", "")]
-        }
+        known = {*self._noted.latest(), *(each for event in self._scripted for each in names_in(with_id(event)))}
         return {self._names[each.zone] for each in orders if (self._names[each.zone], each.id, each.ended) not in known}
 
     def _questions(self, zones: Collection[str]) -> set[_Question]:
