@@ -37,19 +37,10 @@ def test_it_gives_them_no_more_than_that_and_makes_no_tick_late(monkeypatch):
     assert next_step_s(monkeypatch, stepped_s=0.07, answered_s=9) < TICK_S + LATE_S
 
 
-def paces(usual_s, work_s):
-    """`work_s` is what orders add to a step at a pace of 1."""
-    leeway, pace = Leeway(), 0.25
-    for tick in range(60):
-        leeway.note_step(tick, tick * TICK_S, tick * TICK_S + usual_s + pace * work_s)
-        yield (pace := leeway.next_pace(pace, is_at_work=True))
-
-
-@pytest.mark.parametrize("work_s", [0.015, 0.03, 0.1])
-def test_orders_fill_half_of_a_hosts_tick_and_no_more(work_s):
-    steps_s = [0.01 + pace * work_s for pace in paces(0.01, work_s)]
-    assert max(steps_s) <= TICK_S / 2 + 1e-9 and steps_s[15] > 0.4 * TICK_S
-
-
-def test_orders_still_reach_the_controllers_of_a_host_that_is_late():
-    assert min(paces(0.2, 0.03)) == 0.25
+@pytest.mark.parametrize("wait_s", [0, 0.03])
+def test_orders_are_handed_out_only_until_a_little_after_half_of_the_tick(wait_s):
+    """A wait for the measurements counts too."""
+    leeway = Leeway()
+    leeway.note_step(0, 0, 0.01)
+    leeway.note_step(1, TICK_S + wait_s, TICK_S + wait_s + 0.01)
+    assert leeway.has_time(1.5 * TICK_S) and not leeway.has_time(1.6 * TICK_S)

@@ -21,7 +21,8 @@ class Host:
 
     def __init__(self, *orders):
         cluster = VirtualCluster(scenario := sunny(600), "corridor", place(NOON, 1), 1)
-        self.core, self._run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
+        self.node, self.core = cluster.node, cluster.node.core
+        self._run = RegionRun(scenario, cluster, lambda block: None)
         cluster.node.open_store(public_key_of(KEY))
         self.wait(2)
         self.give(*orders)
@@ -113,6 +114,24 @@ def test_limits_that_come_faster_than_they_are_handed_out_hold_up_neither_the_la
         assert n < 20 or all(len(ids) == 1 and ids[0] > 90 + n for ids in host.listed())
     host.wait(0.8)
     assert host.listed() == {(139,)}
+
+
+@pytest.mark.parametrize("order", [limit(1, 5), PAUSE, Order(0, 3, OrderKind.BAND, packed(0.96, 1.04), 5)])
+def test_a_real_hosts_step_hands_an_order_to_few_controllers_and_spare_time_does_the_rest(order, monkeypatch):
+    def holders():
+        return sum(bool(host.core.orders.listed(device)) for device in host.core.ids.tolist())
+
+    host = Host()
+    monkeypatch.setattr("fairvolt.control.facts.backlog.COPIES_PER_TICK", 20)
+    host.node.catch_up(lambda: False)
+    host.give(order._replace(length_ticks=20))
+    host.wait(0.2)
+    assert 0 < holders() <= 10 < len(NAMES)
+    host.node.catch_up(lambda: True)
+    assert holders() == len(NAMES)
+    host.wait(2)
+    host.node.catch_up(lambda: True)
+    assert holders() == 0
 
 
 def test_a_relay_compares_a_limit_only_with_those_of_its_zone():

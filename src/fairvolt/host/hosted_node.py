@@ -8,6 +8,7 @@ import numpy as np
 
 from fairvolt.commissioning.installed_zone import BEHIND, zone_behind
 from fairvolt.control.facts.as_items import host_of_store
+from fairvolt.control.facts.backlog import COPIES_PER_TICK
 from fairvolt.control.facts.fact import is_fact
 from fairvolt.control.facts.host_letters import is_for_the_store
 from fairvolt.control.frames import Delivery, Mail
@@ -32,6 +33,8 @@ from fairvolt.units import Array
 
 _RECLAIM_TICKS = 100
 _NOTING_TICKS = 20
+_SLICE = 0.25  # of `COPIES_PER_TICK`: some 5 ms
+_SLOWEST_HANDING_TICKS = 80  # for all controllers, since a limit is due in 15 s
 _HOST_MAIL_LIMIT, _HOST_MAIL_PER_ROW = 2000, 8  # for one tick. In a simulation, all rows may be changed at once
 _NO_CLOCK = {"status": "retry", "reason": "the host has no current measurements"}
 
@@ -119,6 +122,12 @@ class HostedNode:
         self.radio.log.fill(output.reports, running)
         self._answers += output.answers
         return output
+
+    def catch_up(self, has_time: Callable[[], bool]) -> None:
+        """Call it once a tick's commands have left. From then on a step does only what must not wait for spare time."""
+        self.core.pace = max(len(self.core.ids) / (COPIES_PER_TICK * _SLOWEST_HANDING_TICKS), _SLICE)
+        while has_time() and self.core.catch_up(_SLICE):
+            self._order_states = None
 
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
         """Radio traffic from any host, this one included."""

@@ -8,7 +8,6 @@ _FULL_S = TICK_S / 2  # the rest is for the upsets that nobody can foresee
 _REMEMBERED_TICKS = 100
 _FADING = 0.3
 _ANSWERING_UNTIL_S, _LEAST_ANSWERING_S = 0.7 * TICK_S, 0.15 * TICK_S
-_SLOWEST, _USUAL, _QUICKEST = 0.25, 0.5, 4.0  # the slowest brings an order to 7,500 devices in 7 s
 _IDLE_S = 2 * TICK_S
 _NEW_BEAT_S = 1.0  # the grid process has started again
 
@@ -18,7 +17,7 @@ class Leeway:
 
     def __init__(self) -> None:
         self._origins_s: deque[float] = deque(maxlen=_REMEMBERED_TICKS)
-        self._busy_s = self._last_busy_s = self._beat_s = self._ended_s = 0.0
+        self._busy_s = self._beat_s = self._ended_s = 0.0
 
     def note_step(self, tick: int, began_s: float, ended_s: float) -> None:
         origin_s = began_s - tick * TICK_S
@@ -26,7 +25,7 @@ class Leeway:
             self._origins_s.clear()
         self._origins_s.append(origin_s)
         self._beat_s, self._ended_s = tick * TICK_S + min(self._origins_s), ended_s
-        self._last_busy_s = busy_s = min(ended_s - self._beat_s, TICK_S)
+        busy_s = min(ended_s - self._beat_s, TICK_S)
         self._busy_s = max(busy_s, self._busy_s + (busy_s - self._busy_s) * _FADING)
 
     @property
@@ -39,7 +38,6 @@ class Leeway:
         is_idle = now_s - self._ended_s > _IDLE_S
         return _FULL_S if is_idle else max(self._beat_s + _ANSWERING_UNTIL_S - now_s, _LEAST_ANSWERING_S)
 
-    def next_pace(self, pace: float, is_at_work: bool) -> float:
-        """The pace for work within the step. The cost of that work has already shown in the last step."""
-        pace = min(max(pace * (1.5 - self._last_busy_s / _FULL_S / 2), _SLOWEST), _QUICKEST)
-        return pace if is_at_work else min(pace, _USUAL)
+    def has_time(self, now_s: float) -> bool:
+        """For handing out orders, which goes before answering about them."""
+        return now_s < self._beat_s + _ANSWERING_UNTIL_S - _LEAST_ANSWERING_S

@@ -10,7 +10,7 @@ from enum import IntEnum
 from fairvolt.control.facts.fact import NEVER_PASSED_ON, Fact, FactKind
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.facts.holding import Offer
-from fairvolt.control.orders.order import Urgency, is_limit, member_named, urgency
+from fairvolt.control.orders.order import Urgency, member_named, urgency
 
 COPIES_PER_TICK = 450  # for each host. To hand a controller its facts takes about 50 µs, with its review of its orders
 SETTINGS_COPIES = 2  # as much as so many if that changes its settings
@@ -27,19 +27,18 @@ class _Lane(IntEnum):
 
 
 class _Due(Offer):
-    def __init__(self, facts: Iterable[Fact], binds: bool, has_limit: bool) -> None:
+    def __init__(self, facts: Iterable[Fact], binds: bool) -> None:
         super().__init__(facts)
-        self.binds, self.has_limit = binds, has_limit
+        self.binds = binds
 
     def joined(self, other: "_Due") -> "_Due":
-        return _Due(self.facts | other.facts, self.binds or other.binds, self.has_limit or other.has_limit)
+        return _Due(self.facts | other.facts, self.binds or other.binds)
 
 
 class Backlog:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
         self._lanes: list[dict[int, _Due]] = [{} for _ in _Lane]  # by device, from the one that has waited longest
-        self.pace = 1.0  # a host that keeps real time sets this share of `COPIES_PER_TICK` by what its ticks can bear
         self.binds = False  # a controller may have yet to get something that restrains it
 
     def add(self, devices: Collection[int], facts: Iterable[Fact]) -> None:
@@ -50,7 +49,7 @@ class Backlog:
             if fact.kind not in NEVER_PASSED_ON:
                 by_lane[_lane_of(fact)].append(fact)
         for lane, own in by_lane.items():
-            new = _Due(own, max(map(urgency, own)) >= Urgency.BINDS_ALL, any(map(is_limit, own)))
+            new = _Due(own, max(map(urgency, own)) >= Urgency.BINDS_ALL)
             waiting, in_turn = self._lanes[lane], sorted(devices)
             joined = {due: due.joined(new) if due else new for due in {*map(waiting.get, in_turn)}}
             waiting.update({device: joined[waiting.get(device)] for device in in_turn})
@@ -66,9 +65,8 @@ class Backlog:
             for device in waiting.keys() & devices:
                 del waiting[device]
 
-    def step(self, hosts: int) -> None:
-        has_limit = any(due.has_limit for due in {*self._lanes[_Lane.ZONES].values()})  # a limit is due in 15 s
-        room = COPIES_PER_TICK * hosts * (max(self.pace, 1) if has_limit else self.pace)
+    def step(self, room: float) -> None:
+        """`room` is in copies."""
         for waiting in self._lanes:
             for device in [*waiting]:
                 if room <= 0:

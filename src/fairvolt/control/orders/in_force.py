@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.control.batch.rows import copied, taken
-from fairvolt.control.facts.backlog import COPIES_PER_TICK, SETTINGS_COPIES
+from fairvolt.control.facts.backlog import SETTINGS_COPIES
 from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.facts.holding import Holding
@@ -180,8 +180,9 @@ class Orders:
         measured: Array,
         flags: RowFlags,
         heard: Delivery,
+        room: float,
     ) -> bool:
-        """`heard` still has its digests. Returns whether `relimited` has any rows."""
+        """`heard` still has its digests, and `room` is each host's, in copies. Returns whether `relimited` has any rows."""
         self._timings += tick < self._tick
         self._tick, poll = tick, self._poll
         if poll and self.public_key:
@@ -189,7 +190,7 @@ class Orders:
         if self._untimed and (leads_s := poll.clock_leads_s() if poll else []) is not None:
             self._time_by_all(leads_s)
         if tick >= self._next_end_tick:
-            self._note_ends(COPIES_PER_TICK * len(np.unique(placement.hosts)))
+            self._note_ends(room * len(np.unique(placement.hosts)))
         if self._doubts.is_busy:
             self._doubts.step(fleet, placement, measured, flags, heard)
         if self._stale or self._blind_until:
@@ -209,6 +210,11 @@ class Orders:
         self.is_busy = bool(self._stale or self._untimed or self._in_force or self._blind_until or self.export_limits)
         self.is_busy |= self._doubts.is_busy
         return bool(self._relimited)
+
+    @property
+    def has_ends_left(self) -> bool:
+        """For which the last step had no room."""
+        return bool(self._in_force) and self._tick >= self._next_end_tick
 
     def lay_out(self, fleet: Fleet) -> None:
         """Call it when the fleet has other rows."""
@@ -293,6 +299,8 @@ class Orders:
                 room -= SETTINGS_COPIES if device in self._limits else 1
             else:
                 self._next_end_tick = min(self._next_end_tick, end_tick)
+                if end_tick <= self._tick:
+                    return
 
     def _review(self, place: Place) -> None:
         device, zone = place.device, place.zone
