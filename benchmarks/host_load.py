@@ -69,7 +69,7 @@ def main(folder):
     asked, out = arguments(__doc__, scenario="noon:22500", hosts=3, installed=3000, after_s=120), folder / "out"
     sunny = with_events(replace(load_scenario(asked.scenario), events=()), [{"at_s": 2, "kind": "solar", "to": 1.0}])
     write_scenario(replace(sunny, duration_s=3000), folder / "scenario")
-    words = "run", folder / "scenario", "--hosts", str(asked.hosts), "--out", out, "--quiet", "--record", "light"
+    words = "run", folder / "scenario", "--hosts", str(asked.hosts), "--out", out, "--quiet"
     with subprocess.Popen([*FAIRVOLT, *words, "--no-dashboard"]) as run:
         try:
             while grid_counts(out)["tick"] < 120 and run.poll() is None:

@@ -182,7 +182,7 @@ class Orders:
         heard: Delivery,
         room: float,
     ) -> bool:
-        """`heard` still has its digests, and `room` is each host's, in copies. Returns whether `relimited` has any rows."""
+        """`heard` still has its digests. `room` is each host's, in copies. Returns whether any is `relimited`."""
         self._timings += tick < self._tick
         self._tick, poll = tick, self._poll
         if poll and self.public_key:
