@@ -7,20 +7,27 @@ from dataclasses import fields, is_dataclass, replace
 
 import numpy as np
 import pytest
-from rigs.audits.rolling_runs import endless, two_towns
+from rigs.audits.rolling_runs import RollingRun, endless, two_towns
 from rigs.processes.real_cluster import logged, started, until
 
+from fairvolt.audit.rolling.sealing import seal
+from fairvolt.audit.rolling.so_far import Scope, verdict_so_far
 from fairvolt.cluster.grid_process import recording, whole_fleet
-from fairvolt.cluster.grid_process.record import open_record
+from fairvolt.cluster.grid_process.record import note_joins, open_record
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
-from fairvolt.cluster.grid_process.share import share_from_tables, stored_share
+from fairvolt.cluster.grid_process.share import cut_shares, share_from_tables, stored_share
 from fairvolt.cluster.grid_process.table_names import TableNames
 from fairvolt.cluster.prepare import prepare
 from fairvolt.operator.scripted import _Schedule
-from fairvolt.record.operator_absences import operator_absences
+from fairvolt.record.operator_absences import note_operator, operator_absences
+from fairvolt.record.part import PartOfRecord
 from fairvolt.record.read import Record
+from fairvolt.record.write import append_event
 from fairvolt.scenario.events import parse_event
+from fairvolt.scenario.join import Join
 from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.regions import Regions
+from fairvolt.scenario.tables import DEVICE_NUMBERS
 from fairvolt.wire.cell_names import CellNames
 
 EVENTS = [
@@ -137,3 +144,28 @@ def test_the_operator_is_absent_until_its_recorder_is_ready(folder, tmp_path):
     ended = [absence for absence in operator_absences(Record(out)) if absence.stop < 10**9]
     assert all(any(tick in absence for absence in ended) for tick in range(264))
     assert max(absence.stop for absence in ended) < 9999
+
+
+def test_a_period_is_sealed_from_a_share_just_as_from_all_tables(tmp_path):
+    events = [{"at_s": 0, "kind": "solar", "to": 1}, {"at_s": 4, "kind": "silence", "feeders": ["B"]}, *EVENTS]
+    towns, whole, apart = endless(events, two_towns(tmp_path / "towns")), tmp_path / "whole", tmp_path / "apart"
+    RollingRun(whole, towns, unix_s=1.8e9).run(30)
+    note_operator(whole, 0, range(0))
+    append_event(whole, {"at_s": 20, "kind": "solar", "to": 1, "devices": ["A3s", "B7s"]})
+    ratings = {name: getattr(towns.devices, name)[0] for name in DEVICE_NUMBERS}
+    joins = [Join(24, "a", "A5", 0, ratings, [4], [1]), Join(25, "b", "B5", 0, ratings, [16], [2])]
+    regions = Regions(load_scenario(whole / "scenario", any_units=True))
+    cut = cut_shares(whole_fleet.WholeFleet(regions, Record(whole).hosts()), [0, 1])
+    note_joins(whole, joins)
+    shutil.copytree(whole, apart)
+    seal(whole, last_tick=300)
+    for path in (apart / "scenario").glob("*.csv"):
+        spoil_unseen(path)
+    for grid in (1, 0):
+        seal(apart, [grid], 300, tables=cut(grid).for_audit)
+    (accounts,) = (path.relative_to(whole) for path in whole.glob("accounts/*/accounts.csv"))
+    assert (apart / accounts).read_text() == (whole / accounts).read_text()
+    for grid in (0, 1):
+        part, scope = PartOfRecord(apart, cut(grid).for_audit), Scope(regions=[grid])
+        assert plain(part.regions()[grid].events) == plain(Record(whole).regions()[grid].events)
+        assert verdict_so_far(part, 1, scope)[0] == verdict_so_far(Record(whole), 1, scope)[0]

@@ -127,3 +127,8 @@ def test_validate_counts_every_radio_in_range(capsys):
     scenario = load_scenario("big-zone:600")
     assert airtime(scenario, 50) == airtime(with_channel(scenario, "fsk50"))
     assert airtime(scenario, 50).radios > 3 * np.bincount(scenario.links.ravel()).max()
+
+
+def test_a_fleet_may_be_large_as_long_as_its_radios_are_no_denser(monkeypatch):
+    monkeypatch.setattr("fairvolt.scenario.earshot.MAX_PAIRS_IN_RANGE", 1000)
+    assert with_channel(load_scenario("noon:1140"), "fsk150").radio.shared

@@ -43,5 +43,5 @@ def operator_absences(record: Record) -> list[range]:
     if (region := record.info.get(_REGION)) is None:
         spans = [(start, sys.maxsize if end is None else end) for _, start, end in record.info.get(_UNREACHED, ())]
     else:
-        spans = [*record.info[_ABSENCES], (record.end_tick(record.regions()[region]), sys.maxsize)]
+        spans = [*record.info[_ABSENCES], (record.end_tick_of(region), sys.maxsize)]
     return [range(max(start, first_tick), stop) for start, stop in (*spans, *record.info.get(_STARTING, ()))]

@@ -86,13 +86,16 @@ class Record:
             buses = set(scenario.buses.name.tolist())
             joins = [join for join in joins if join.bus in buses]
         try:
-            scenario = with_device(scenario, *joins)
+            scenario = self._with_joins(scenario, joins)
         except (ValueError, LookupError, TypeError) as error:
             raise InputError(f"{self.folder / layout.JOINS}: cannot add its devices: {error!r}") from error
         live = [parse_event(table, scenario, number, is_part) for number, table in enumerate(tables, first_number)]
         limits = [parse_event(table, scenario, UNNUMBERED) for table in self._lines(layout.LIMITS)]
         events = (as_struck(event, self.info) for event in (*scenario.events, *limits, *live))
         return replace(scenario, events=tuple(sorted(events, key=lambda event: event.tick)))
+
+    def _with_joins(self, scenario: Scenario, joins: list[Join]) -> Scenario:
+        return with_device(scenario, *joins)
 
     def added_events(self) -> list[dict[str, Any]]:
         """As they were noted during the run. Unlike `scenario`, this reads no tables."""
@@ -145,6 +148,17 @@ class Record:
 
     def regions(self) -> list[Scenario]:
         return self._regions
+
+    def region_numbers(self) -> list[int]:
+        """Of those whose tables it has."""
+        return list(range(len(self.regions())))
+
+    def prefixes(self) -> list[str]:
+        """Of each region's files."""
+        return list(map(layout.region_prefix, self.regions()))
+
+    def end_tick_of(self, number: int) -> int:
+        return self.end_tick(self.regions()[number])
 
     def requests(self, ticks: range | None = None) -> list[dict[str, Any]]:
         """Of a record that rolls: at least those of these ticks, or else of the shown ones."""

@@ -13,7 +13,7 @@ from fairvolt.scenario.graphs import neighbors
 from fairvolt.scenario.model import Scenario, enrolled_later
 from fairvolt.units import Array
 
-MAX_PAIRS_IN_RANGE = 20_000_000
+MAX_PAIRS_IN_RANGE, MAX_PAIRS_PER_DEVICE = 20_000_000, 200  # whichever is more. The storm has 124 for each
 _SQUARES_IN_REACH = 10
 
 
@@ -26,9 +26,10 @@ def with_channel(scenario: Scenario, name: str | None) -> Scenario:
     scenario = replace(scenario, radio=replace(scenario.radio, channel="" if name == "none" else name))
     if channel := scenario.radio.shared:
         tree = scipy.spatial.KDTree(scenario.device_places_m)
-        if tree.count_neighbors(tree, channel.range_m) - tree.n > 2 * MAX_PAIRS_IN_RANGE:
+        most = max(MAX_PAIRS_IN_RANGE, MAX_PAIRS_PER_DEVICE * tree.n)
+        if tree.count_neighbors(tree, channel.range_m) - tree.n > 2 * most:
             raise InputError(
-                f"{scenario.name}, channel: more than the limit of {MAX_PAIRS_IN_RANGE:,} pairs of radios lie within "
+                f"{scenario.name}, channel: more than the limit of {most:,} pairs of radios lie within "
                 f"{channel.range_m:g} m of each other; are x_m and y_m in metres?"
             )
     return scenario

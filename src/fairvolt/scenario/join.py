@@ -1,7 +1,7 @@
 """A device that joins a running cluster is, to the grid and the audit, a last row that was absent until then."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass, field, fields, replace
 from typing import Any
 
@@ -67,8 +67,11 @@ def read_joins(content: bytes) -> list[Join]:
     return [by_id[id_] for id_ in sorted(by_id)]
 
 
-def with_device(scenario: Scenario, *joins: Join) -> Scenario:
-    """With each of them, in ascending order of id. A later one may have an earlier one for its neighbor."""
+def with_device(scenario: Scenario, *joins: Join, selective: Container[int] = ()) -> Scenario:
+    """With each of them, in ascending order of id. A later one may have an earlier one for its neighbor.
+
+    In a part of a fleet, the events with the `selective` numbers may hit all that it has, but do not hit everyone.
+    """
     if not joins:
         return scenario
     devices, first = scenario.devices, len(scenario.devices)
@@ -86,7 +89,7 @@ def with_device(scenario: Scenario, *joins: Join) -> Scenario:
 
     def extended(event: Event) -> Event:
         """It shares its bus's sun. Hosts know radio events by id, so only those that hit everyone can hit it."""
-        if len(event.devices) == first and event.kind in RADIO_KINDS:
+        if len(event.devices) == first and event.kind in RADIO_KINDS and event.number not in selective:
             return replace(event, devices=np.append(event.devices, rows))
         if event.kind == "solar":
             return replace(event, devices=np.append(event.devices, rows[np.isin(buses, event.buses)]))

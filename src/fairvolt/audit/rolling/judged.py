@@ -125,6 +125,22 @@ def read_judged(path: Path, blank: Findings, bus_names: Array) -> Judged:
     return replace(judged, findings=replace(judged.findings, series=series))
 
 
+def book_in(path: Path) -> Book:
+    """As it was written, for a reader that lacks the region's tables."""
+    try:
+        with np.load(io.BytesIO(path.read_bytes())) as arrays:
+            tree = json.loads(arrays["tree"].tobytes())
+            require_format(path, tree["format"], 1, FORMAT)
+            judged, found = tree["judged"][1], tree["judged"][1]["findings"][1]
+            stored = [(found["devices"], found["accounts"])]
+            stored += [(judged["former_devices"], judged["former_accounts"])] if "former_devices" in judged else []
+            return in_one_book([Book(*(_decoded(part, arrays) for part in each)) for each in stored])
+    except InputError:
+        raise
+    except DAMAGED_ARRAYS as error:
+        raise Damaged(f"{path}: is damaged ({error})") from error
+
+
 def end_tick_in(path: Path) -> int:
     with np.load(path) as arrays:
         return json.loads(arrays["tree"].tobytes())["judged"][1]["findings"][1]["ticks"]

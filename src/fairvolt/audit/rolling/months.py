@@ -1,7 +1,7 @@
 """A month's findings and its accounts. Neither can be worked out again, so each makes up for the loss of the other."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -11,12 +11,13 @@ import numpy as np
 from fairvolt import files
 from fairvolt.audit.durability.editions import last_edition, sharing_devices
 from fairvolt.audit.results.tally import Breach
-from fairvolt.audit.rolling.judged import Damaged, Judged, joined, united, write_judged
+from fairvolt.audit.rolling.judged import Damaged, Judged, book_in, joined, united, write_judged
 from fairvolt.audit.rolling.periods import RollingRegion
 from fairvolt.files import numbered
 from fairvolt.grid.lasting import Memory
 from fairvolt.record import layout, rolling
 from fairvolt.record.accounts import Book, in_one_book, stored_accounts, write_accounts
+from fairvolt.record.read import Record
 from fairvolt.saving import set_aside, write_whole
 from fairvolt.units import TICKS_PER_S
 
@@ -55,17 +56,18 @@ def without_series(own: RollingRegion, judged: Judged) -> Judged:
     return replace(judged, findings=replace(judged.findings, series=own.blank.series))
 
 
-def settle_accounts(regions: Sequence[RollingRegion], month: str, sealed: Book) -> None:
+def settle_accounts(record: Record, regions: Mapping[int, RollingRegion], month: str, sealed: Book) -> None:
     """Writes them unless they hold what is `sealed` already. No member's account shrinks without a copy being kept."""
-    out = regions[0].record.folder
+    out = record.folder
     (folder := out / rolling.ACCOUNTS / month).mkdir(parents=True, exist_ok=True)
     with rolling.locked(folder):
         stored, books = stored_accounts(folder), []
         if stored.holds(sealed) and (folder / layout.ACCOUNTS).exists():
             return
-        for own in regions:
+        for number, prefix in enumerate(record.prefixes()):
+            path = rolling.month_path(out, prefix, month)
             with suppress(Damaged, FileNotFoundError):  # its members' rows stay as they are
-                books.append(own.read(rolling.month_path(out, own.prefix, month)).book)
+                books.append(regions[number].read(path).book if number in regions else book_in(path))
         found = in_one_book(books)
         if stored.of(found.names).exceeds(found):
             _keep_copy(folder)

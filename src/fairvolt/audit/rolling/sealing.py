@@ -16,6 +16,7 @@ from fairvolt.grid.block import Block
 from fairvolt.logs import log
 from fairvolt.record import rolling
 from fairvolt.record.accounts import Book, in_one_book
+from fairvolt.record.part import Tables, record_in
 from fairvolt.record.read import Record, Unreadable
 from fairvolt.record.rolling_write import LightRecorder
 from fairvolt.record.writers import listen_for_a_knock, writing
@@ -32,15 +33,19 @@ def seal(
     warns: bool = True,
     jobs: int | None = 1,
     is_in_the_way: Callable[[], bool] = bool,
+    tables: Tables | None = None,
 ) -> None:
-    """The periods of these regions, or of all, that are over. With `last_tick`, the run has stopped there."""
-    record = Record(folder)
-    regions = [RollingRegion(record, number) for number in range(len(record.regions()))]
-    chosen = regions if numbers is None else [regions[number] for number in numbers]
+    """The periods of these regions, or of all, that are over. With `last_tick`, the run has stopped there.
+
+    With a grid process's own `tables`, it does not read the whole fleet's.
+    """
+    record = record_in(folder, tables)
+    regions = {number: RollingRegion(record, number) for number in record.region_numbers()}
+    chosen = regions.values() if numbers is None else [regions[number] for number in numbers]
     largest_first = sorted(chosen, key=lambda own: -len(own.region.devices))
     sealed = list(in_parallel(partial(_seal_locked, last_tick, warns, is_in_the_way), largest_first, jobs))
     for month in sorted(set[str]().union(*sealed)):
-        settle_accounts(regions, month, in_one_book([books[month] for books in sealed if month in books]))
+        settle_accounts(record, regions, month, in_one_book([books[month] for books in sealed if month in books]))
 
 
 def seal_stopped(record: Record, jobs: int | None) -> None:

@@ -131,7 +131,9 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
     first_tick: int | None = None  # of this start, and 0 once the operator has had its chance to begin
     with ExitStack() as held:
         zones = {region.zones[zone] for region in regions.values() for zone in set(region.devices.zone.tolist())}
-        roller = brief.budget and held.enter_context(closing(Roller(brief.out, brief.index, regions, brief.budget)))
+        roller = brief.budget and Roller(brief.out, brief.index, regions, brief.budget, brief.share.for_audit)
+        if roller:
+            held.callback(roller.close)
         recorders = {
             part: DetailRecorder(brief.out, region, origin_unix_s) if roller else Recorder(brief.out, region)
             for part, region in regions.items()

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from fairvolt import files
+from fairvolt.cluster.grid_process.feed import Feed, messages
 from fairvolt.cluster.grid_process.shelving import seal_shelved
 from fairvolt.errors import InputError
 from fairvolt.files import append_lines
@@ -20,6 +21,7 @@ from fairvolt.logs import json_log, log
 from fairvolt.record import layout, rolling
 from fairvolt.record.budget import Budget
 from fairvolt.record.limits import forget_old_limits
+from fairvolt.record.part import Tables
 from fairvolt.record.read import Record
 from fairvolt.record.write import PIECE_TICKS, finish_record
 from fairvolt.scenario.model import Scenario
@@ -38,7 +40,8 @@ def main() -> None:
     os.nice(_NICENESS)
     index, *numbers = map(int, sys.argv[2:])
     with json_log(auditor=index):
-        seal(out := Path(sys.argv[1]), numbers)
+        (tables,) = next(messages(sys.stdin.buffer))
+        seal(out := Path(sys.argv[1]), numbers, tables=tables)
         seal_shelved(out)
         log("rolled", **usage())
 
@@ -51,7 +54,10 @@ def note_reached(out: Path, index: int, tick: int) -> None:
 
 
 class Roller:
-    def __init__(self, out: Path, index: int, regions: dict[int, Scenario], budget: Budget) -> None:
+    def __init__(
+        self, out: Path, index: int, regions: dict[int, Scenario], budget: Budget, tables: Tables | None = None
+    ) -> None:
+        self._tables = tables
         self._out, self._index, self._numbers, self._budget = out, index, list(regions), budget
         self._prefixes = [layout.region_prefix(region) for region in regions.values()]
         self._hearing = layout.hearing_path(out, index)
@@ -100,7 +106,12 @@ class Roller:
 
     def _seal_fails(self) -> bool:
         words = map(str, (self._out, self._index, *self._numbers))
-        with subprocess.Popen([sys.executable, "-P", "-c", _SEALER, *words], stdin=subprocess.DEVNULL) as sealer:
+        its_input, input_fd = os.pipe()
+        (feed := Feed(os.fdopen(input_fd, "wb"), 2)).put(self._tables)
+        feed.close(0)
+        with os.fdopen(its_input, "rb") as piped:
+            sealer = subprocess.Popen([sys.executable, "-P", "-c", _SEALER, *words], stdin=piped)
+        with sealer:
             trimmed_s = time.monotonic()
             while sealer.poll() is None and not self._closing:
                 time.sleep(0.1)

@@ -14,6 +14,7 @@ from fairvolt.cluster.grid_process.whole_fleet import WholeFleet, whole_fleet
 from fairvolt.logs import log
 from fairvolt.operator.request_labels import REQUEST_KINDS
 from fairvolt.record.budget import region_sizes
+from fairvolt.record.part import Tables
 from fairvolt.scenario.links import rows_of_each
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.packing import read_packed, write_packed
@@ -32,6 +33,7 @@ class GridShare:
     hosts_of_earlier_regions: list[int]
     region_sizes: dict[str, int]  # of the fleet, as `budget.region_sizes`
     last_id: int  # of the fleet's tables
+    selective_events: list[int]  # the numbers of those that leave out some device of the fleet
     requested: Scenario | None  # for the first grid process: the devices that the scenario's requests are for
 
     @cached_property
@@ -45,6 +47,11 @@ class GridShare:
     @property
     def is_whole(self) -> bool:
         return len(self.numbers) == len(self.bus_rows)
+
+    @property
+    def for_audit(self) -> Tables | None:
+        tables = Tables(self.scenario, self.host, self.bus_rows, list(self.region_sizes), self.selective_events)
+        return None if self.is_whole else tables
 
 
 def cut_shares(fleet: WholeFleet, region_grids: list[int]) -> Callable[[int], GridShare]:
@@ -64,6 +71,7 @@ def cut_shares(fleet: WholeFleet, region_grids: list[int]) -> Callable[[int], Gr
             hosts_of_earlier_regions=np.unique(fleet.host[regions.of_device < numbers[grid][0]]).tolist(),
             region_sizes=sizes,
             last_id=int(whole.devices.id[-1]),
+            selective_events=[each.number for each in whole.events if len(each.devices) < len(whole.devices)],
             requested=subset(whole, np.unique(np.concatenate(requests))) if requests else None,
         )
 
