@@ -119,7 +119,8 @@ def test_an_epoch_or_a_version_is_shown_and_obeyed_only_once_it_is_on_disk(tmp_p
     for action in (Action.START, Action.SET):
         shown()
         command["action"], command["tick"] = action, state.tick - 1
-        part.accept(answer)
+        part.hear(answer, 0)
+        part.accept()
     try:
         assert [shown() for _ in range(10)] == [[(0, 0), (0, 0)]] * 10
         assert blocks[0].enrolled.all() and (blocks[0].scale == 1).all() and not blocks[0].version.any()

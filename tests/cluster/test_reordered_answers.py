@@ -28,9 +28,11 @@ def test_a_late_report_does_not_replace_a_newer_one_of_the_same_tick(order, at_o
         part.step()
     answers = [answer(part, *each) for each in order]
     for rows in [np.concatenate(answers)] if at_once else answers:
-        part.accept(rows)
+        part.hear(rows, 0)
+    part.accept()
     part.step()
-    part.accept(answer(part, *WAITING))  # it has restarted
+    part.hear(answer(part, *WAITING), 0)  # it has restarted
+    part.accept()
     part.step()
     part.close()
     assert (blocks[-1].soc_estimate[-2] == 0.5).all()

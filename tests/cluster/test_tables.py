@@ -41,7 +41,7 @@ def datagrams(original, rows, tick):
 
 
 def taken(copy, data, tick, count):
-    return np.concatenate([np.empty((0, 18), "u4"), *copy.take(data, tick, count)]).ravel().view(MEASUREMENT)
+    return np.frombuffer(b"".join(copy.take(data, tick, count)), MEASUREMENT)
 
 
 def exchange(original, copy, rows, tick):

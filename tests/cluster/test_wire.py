@@ -329,6 +329,36 @@ def test_two_peers_that_have_both_moved_meet_through_a_third(monkeypatch):
         end.close()
 
 
+def test_peers_that_are_only_quiet_are_not_introduced_again(pair, monkeypatch):
+    introduced, introductions = [], Seals.introductions
+    pair.talk()
+    monkeypatch.setattr(Seals, "introductions", lambda *given: introduced.append(given) or introductions(*given))
+    monkeypatch.setattr(endpoint, "_SILENCE_S", 0)
+    monkeypatch.setattr(endpoint, "_REMINDER_GAP_S", 0)
+    monkeypatch.setattr(endpoint, "_GREETING_GAP_S", 0)
+    greeter, other = pair.ends
+    for _ in range(5):
+        heard_s = greeter.heard_s(1)
+        greeter.greet_silent()
+        while greeter.heard_s(1) == heard_s:
+            other.receive(0.01), greeter.receive(0.01)
+    assert not introduced
+    greeter.greet_silent(), greeter.greet_silent()
+    assert len(introduced) == 1
+
+
+def test_many_missing_peers_are_greeted_by_turns(monkeypatch):
+    monkeypatch.setattr(endpoint, "_GREETING_GAP_S", 0)
+    own, *dead = loopback_addresses(101, 0).hosts
+    with closing(Endpoint(0, own, keyring_of(0))) as end:
+        for number, address in enumerate(dead, 1):
+            end.add_peer(number, address, {})
+        greeted = []
+        monkeypatch.setattr(Seals, "introductions", lambda _, peer, wish: greeted.append(peer) or [])
+        end.greet_silent(), end.greet_silent()
+    assert len(greeted) == 128 and len(set(greeted)) == 100
+
+
 def test_ipv6_carries_rows_and_http():
     try:
         ends = [Endpoint(number, ("::1", 0), keyring_of(number)) for number in (0, 1)]

@@ -2,8 +2,6 @@
 
 from typing import Annotated, NamedTuple
 
-import numpy as np
-
 from fairvolt.array_types import Uint32s, Uint64s
 from fairvolt.compiled import Doubles, Flags, Floats, array_of, inlined, kernel
 from fairvolt.grid.terminals import Plates, SetPoints, Terminals
@@ -32,11 +30,11 @@ class Readings(NamedTuple):
     polled: Flags
 
 
-def measurements(tick: int, readings: Readings, terminals: Terminals, in_force: Plates, connected: Array) -> Array:
-    measured = np.zeros(len(connected), MEASUREMENT)  # its padding crosses the wire too
+def measure(
+    measured: Array, tick: int, readings: Readings, terminals: Terminals, in_force: Plates, connected: Array
+) -> None:
     own = terminals.ids, terminals.held, terminals.committed.epoch, terminals.curve, terminals.takes_curve
     _fill(measured, tick, readings, *own, terminals.restraints, terminals.orders_digest, in_force, connected)
-    return measured
 
 
 @kernel

@@ -84,8 +84,9 @@ class Port:
         like, each_bytes = None, 0
         for _ in range(most_reads):
             try:
-                length, notes, _, source = sock.recvmsg_into([buffer[end:]], _NOTE_BYTES)
-            except OSError:  # nothing more to read, or word that a peer's port is closed
+                length, notes, _, sender = sock.recvmsg_into([buffer[end:]], _NOTE_BYTES)
+                source = from_socket(sender)
+            except OSError:  # nothing more to read, word that a peer's port is closed, or its interface has gone
                 has_more = False
                 break
             start, end = end, end + length
@@ -98,7 +99,7 @@ class Port:
             like = marks if length and length % each_bytes == 0 else None
             if end > _READ_BYTES:
                 break
-        return [(buffer[at:to].tobytes(), each, from_socket(source)) for at, to, each, source in trains], has_more
+        return [(buffer[at:to].tobytes(), each, source) for at, to, each, source in trains], has_more
 
 
 def datagrams_held(sock: socket.socket, each_bytes: int) -> int:

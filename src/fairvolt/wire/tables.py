@@ -103,10 +103,11 @@ class Copy:
 
     def _begin(self, rows: int) -> None:
         self._name, self._table, self._editions = _new_name(), self.form.new_table(rows), np.zeros(rows, WORD)
+        self._given = np.empty_like(self._table.rows)
         self._latest = self._receipted = 0
         self._is_passed_over = False
 
-    def take(self, changes: bytes, tick: int, total_rows: int) -> Iterator[Array]:
+    def take(self, changes: bytes, tick: int, total_rows: int) -> Iterator[bytes]:
         """The rows that these datagrams bring up to date."""
         words = np.frombuffer(changes, WORD)
         while len(words):
@@ -121,12 +122,11 @@ class Copy:
             if copy not in (self._name, _NO_COPY):
                 self._is_passed_over = True
                 return
-            rows = np.empty_like(self._table.rows)
-            read, count = read_changes(self._table, self._editions, words, tick, rows)
+            read, count = read_changes(self._table, self._editions, words, tick, self._given)
             if read < 0:
                 raise Refused("malformed")
             if count:
-                yield rows[:count]
+                yield self._given[:count].tobytes()
             words = words[read:]
 
     def receipt(self) -> Array | None:

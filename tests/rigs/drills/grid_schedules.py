@@ -1043,7 +1043,8 @@ class Schedule:
                 continue
             if output and host.number in self.hosts:
                 self._judge(output.commands)
-                grid.part.accept(answers(output.commands, output.reports))
+                grid.part.hear(answers(output.commands, output.reports), host.number)
+                grid.part.accept()
             elif output:
                 self.elsewhere.grid.accept(output.commands, output.reports)
             if output:

@@ -11,7 +11,6 @@ from collections.abc import Callable, Collection
 from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
 from functools import cache, partial
-from operator import attrgetter
 from pathlib import Path
 
 import numpy as np
@@ -72,7 +71,7 @@ from fairvolt.wire.addresses import grid_number, listening
 from fairvolt.wire.answers import ANSWER
 from fairvolt.wire.cell_names import CellNames
 from fairvolt.wire.changed_limits import ChangedLimits, edition_on_wire
-from fairvolt.wire.datagram import Datagram, Kind
+from fairvolt.wire.datagram import Kind
 from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder, edition_id, same_tables
 from fairvolt.wire.hearing import UNHEARD, HearingLog
@@ -81,7 +80,6 @@ from fairvolt.wire.service import Stop, Tail, give_way, must_restart, short_coll
 
 CUT_SHORT_EXIT = 3
 _RECORD_BACKLOG_S = 20  # past this, a cluster's record gets a hole. Under a launcher the ticks wait instead
-_MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
 _MOST_WAIT_S = 0.8 * LATE_S
 _CHORES_AFTER_S = TICK_S / 2  # or once the answers are in, which would otherwise lie unread meanwhile
@@ -165,8 +163,8 @@ class GridProcess:
             os.set_blocking(self._recorders_word.fileno(), False)
             self._held = self._held.pop_all()
         self._live_events, self._event_number = Tail(out / layout.EVENTS), len(self._scenario.events)
-        self._answers: list[Datagram] = []
-        self._answer_rows = self._first_tick = 0
+        self._answering: set[int] = set()  # the hosts that have answered since the last tick
+        self._first_tick = 0
         self._heard: set[int] = set()
         self._may_skip = False
 
@@ -431,7 +429,7 @@ class GridProcess:
 
     def _receive(self, until_s: float) -> None:
         arrived = self._endpoint.receive(until_s - time.monotonic())
-        now_s, most = time.monotonic(), _MOST_ANSWERS_PER_DEVICE * len(self._part)
+        now_s = time.monotonic()
         for datagram in arrived:
             if datagram.kind == Kind.PACE:
                 elapsed_s, own_s = float(rows_of([datagram], PACE)[0]), self._pace.word(now_s).item()
@@ -448,12 +446,12 @@ class GridProcess:
                 line = self._hearing.line(datagram.sender, datagram.tick, rows_of([datagram], UNHEARD))
                 if line and (self._budget or datagram.sender not in self._share.hosts_of_earlier_regions):
                     self._feed.put("hearing", line)
-            elif self._answer_rows < most:
-                self._answers.append(datagram)
-                self._answer_rows += (rows := len(datagram.rows) // ANSWER.itemsize)
+            else:
+                self._part.hear(answers := np.frombuffer(datagram.rows, ANSWER), datagram.sender)
+                self._answering.add(datagram.sender)
                 self._heard.add(datagram.sender)
                 self._awaited.discard(datagram.sender)
-                self._timing.answered(datagram.tick, rows, now_s)
+                self._timing.answered(datagram.tick, len(answers), now_s)
         self._site.tend(now_s)
         if not (self._awaited or self._endpoint.has_more()):
             self._is_idle.set()
@@ -461,14 +459,11 @@ class GridProcess:
     def _step(self) -> None:
         part, tick = self._part, self._tick
         self._is_idle.clear()
-        self._awaited = {datagram.sender for datagram in self._answers}
+        self._awaited, self._answering = self._answering, set()
         self._leap_guard.note_tick(len(self._awaited), len(part.host_rows))
         for line in self._live_events.lines():
             self._add_event(line)
-        arrived = sorted(self._answers, key=attrgetter("sender"))
-        counts = [len(datagram.rows) // ANSWER.itemsize for datagram in arrived]
-        part.accept(part.own(rows_of(arrived, ANSWER), np.repeat([datagram.sender for datagram in arrived], counts)))
-        self._answers, self._answer_rows = [], 0
+        part.accept()
         due_s, now_s = self._pace.due_s(tick), time.monotonic()
         self._timing.tick(tick, due_s, now_s)
         read_answers = partial(self._read_answers, due_s + _CHORES_AFTER_S)

@@ -6,6 +6,7 @@ from functools import partial
 
 import numpy as np
 
+from fairvolt.cluster.grid_process.arrivals import Arrivals
 from fairvolt.grid.block import Block
 from fairvolt.grid.lasting import Memory, recall, remembered
 from fairvolt.grid.nameplates import Saved
@@ -14,6 +15,7 @@ from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.links import rows_of_each
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.regions import Regions
+from fairvolt.signals import MEASUREMENT
 from fairvolt.units import Array
 
 _PHYSICAL_KINDS = ("solar", "load", "source", "sensor")
@@ -44,12 +46,9 @@ class Part:
         host = np.concatenate(list(self._hosts.values()))
         self.ids = ids
         by_id = ids.argsort(kind="stable")
-        self._sorted_ids, self._row_of_sorted = ids[by_id], by_id
-        self._sorted_hosts = host[by_id]
-        self._host_of_id = np.full(int(ids.max(initial=0)) + 2, -1, np.int32)
-        self._host_of_id[ids] = host
+        self._sorted_ids, self._sorted_hosts = ids[by_id], host[by_id]
+        self._arrivals, self._measured = Arrivals(ids, host), np.zeros(len(ids), MEASUREMENT)
         self._region_ends = np.cumsum([len(region.devices) for region in self.regions.values()])[:-1]
-        self._last_sorted = ids, np.arange(len(ids)), self._region_ends
         self.host_rows = {int(host[by_id[group[0]]]): by_id[group] for group in rows_of_each(host[by_id])}
 
     def __len__(self) -> int:
@@ -144,21 +143,26 @@ class Part:
             self.regions[number] = with_device(self.regions[number], *own)
             self._hosts[number] = np.append(self._hosts[number], [join.host for join in own])
             self._grids[number].grow(self.regions[number])
+        earlier = self._arrivals
         self._index()
+        self._arrivals.take_over(earlier)
         return set(gained)
 
-    def own(self, answers: Array, senders: Array) -> Array:
-        """Drops the answers that a host gives for another host's device."""
-        devices = answers["report"]["device"]
-        is_own = (self._host_of_id.take(devices, mode="clip") == senders) & (answers["command"]["device"] == devices)
-        return answers if is_own.all() else answers[is_own]
+    def hear(self, answers: Array, host: int) -> None:
+        """They wait for `accept`."""
+        self._arrivals.add(answers, host)
 
-    def accept(self, answers: Array) -> None:
-        for grid, rows in zip(self._grids.values(), self._by_region(answers), strict=True):
-            grid.accept(rows["command"], rows["report"], rows["command"]["tick"])
+    def accept(self) -> None:
+        for layer in self._arrivals.take(self._region_ends):
+            for grid, rows in zip(self._grids.values(), layer, strict=True):
+                if len(rows):
+                    grid.accept(rows["command"], rows["report"], rows["command"]["tick"])
 
     def step(self, lag_s: float = 0.0) -> Array:
-        return _joined([grid.step(lag_s) for grid in self._grids.values()])
+        """The measurements are valid until the next step."""
+        for grid, own in zip(self._grids.values(), np.split(self._measured, self._region_ends), strict=True):
+            grid.step(lag_s, into=own)
+        return self._measured
 
     def for_hosts(self, measured: Array, shown: Array) -> Iterator[tuple[int, Array]]:
         all_shown = shown.all()
@@ -169,19 +173,6 @@ class Part:
     def close(self) -> None:
         for grid in self._grids.values():
             grid.close()
-
-    def _by_region(self, rows: Array) -> list[Array]:
-        """Sorts rows by each region's devices, and one device's rows by arrival.
-
-        A Grid ignores those of other devices.
-        """
-        devices = np.ascontiguousarray(rows["report"]["device"])
-        if not np.array_equal(devices, self._last_sorted[0]):  # it seldom differs from tick to tick
-            place = self._row_of_sorted.take(self._sorted_ids.searchsorted(devices), mode="clip")
-            order = place.argsort(kind="stable")
-            self._last_sorted = devices, order, place[order].searchsorted(self._region_ends)
-        _, order, region_ends = self._last_sorted
-        return np.split(rows.take(order), region_ends)
 
 
 def _joined(parts: list[Array]) -> Array:
