@@ -95,6 +95,7 @@ class Machine:
     def start(self, role, index):
         work, name, asked = self.work, f"{role}-{index}", self.asked
         words = [sys.executable, Path(__file__).with_name("traced.py"), asked.traces / f"{name}-{time.time():.3f}"]
+        words[1:] = ["-m", "fairvolt"] if asked.untraced else words[1:]
         words += [role, work / "cluster", f"--index={index}", f"--data={(asked.data or work / 'data') / name}"]
         words += [f"--out={asked.record or work / 'record'}", *asked.grid_option] * (role == "grid")
         with (work / "logs" / f"{name}.jsonl").open("a") as log:
@@ -161,6 +162,7 @@ if __name__ == "__main__":
         command.add_argument("--spread", action="store_true", help="a machine for each grid process, then the hosts'")
         command.set_defaults(main=main)
     command.add_argument("--traces", type=Path, default=Path("/dev/shm/traces"), help="a new folder, best in memory")
+    command.add_argument("--untraced", action="store_true", help="for hosts so small that the trace would slow them")
     command.add_argument("--data", type=Path, help="default: WORK/data")
     command.add_argument("--record", type=Path, help="default: WORK/record")
     command.add_argument("--grid-option", action="append", default=[], help="such as --grid-option=--record=light")

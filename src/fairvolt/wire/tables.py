@@ -13,7 +13,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.scenario.limits import MAX_DEVICES
 from fairvolt.signals import COMMAND, MEASUREMENT
 from fairvolt.units import Array
 from fairvolt.wire.answers import ANSWER
@@ -32,7 +31,7 @@ from fairvolt.wire.row_changes import (
     write_changes,
 )
 
-_MOST_ROWS = 2 * MAX_DEVICES  # with installed ones. A peer cannot make a copy take more memory
+_MOST_ROWS = 2_000_000  # twice the largest scenario's devices. A peer cannot make a copy take more memory
 _STRIPES = 32
 _EDITIONS_REMEMBERED = 4  # a report that is older gets every word that has changed since any report
 _NO_COPY = 0
