@@ -4,6 +4,7 @@ import json
 import random
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 from orders.test_order_facts import DAY_S, KEY, NOW_S, Bench
@@ -136,6 +137,23 @@ def test_a_list_of_orders_reads_history_only_if_hosts_differ(has_stale_host, tmp
     code, listed = office.do("orders")
     assert (code, "kept" in listed, "ended" in listed, len({*told})) == (0, True, False, 1 + has_stale_host)
     assert "ended" in office.do("orders", "--history")[1]
+
+
+def test_a_host_that_hangs_is_waited_for_in_only_one_round(tmp_path, monkeypatch, capsys):
+    def call(address, access, path, message, wait_s):
+        if address == hung:
+            waits.append(wait_s)
+            now.s += wait_s
+            return 0, {"status": "retry", "reason": "timed out"}
+        return 200, {"status": "heard"}
+
+    office, waits, now = Office(tmp_path / "cluster", monkeypatch, capsys), [], SimpleNamespace(s=0)
+    hung, asker = office.folder.addresses().hosts[0], client.Client(office.folder)
+    monkeypatch.setattr(client, "call", call)
+    monkeypatch.setattr(client, "time", SimpleNamespace(monotonic=lambda: now.s))
+    assert [asker.tell(0, "/v1/orders", {"zone": 0})["status"] for _ in range(4)] == ["retry"] * 4 and len(waits) == 1
+    asker.tell(0, "/v1/orders", {"zone": 0}, deadline_s=30)
+    assert len(waits) == 2
 
 
 def test_a_question_that_only_claims_to_precede_an_order_ranks_behind_every_signed_one():

@@ -33,17 +33,19 @@ from fairvolt.operator.mesh_rounds import MeshRounds
 from fairvolt.operator.outdated import OUTDATED, why_list_is_outdated, why_outdated
 from fairvolt.operator.patience import Patience
 from fairvolt.operator.roster import Roster
+from fairvolt.wire.service import allow_many_sockets
 from fairvolt.operator.tagged_names import note_tagged_names, tagged_names
 
 if TYPE_CHECKING:
     from fairvolt.wire.folder import ClusterFolder
 
 CONCURRENT_REQUESTS = 96
+_MOST_HOSTS_AT_ONCE = 1024  # so that a round waits for all the silent hosts of a cell together
 PAUSE_S = 0.3
 
 _MOST_LOOKUPS = 8  # for more names than that, one list of all that were installed is quicker
 _ORDER_WAIT_S = 1.5  # a host answers between two ticks, and one that hangs must not hold up its zone
-_ZONE_WAIT_S = 0.01
+_ZONE_WAIT_S = 0.003
 _SPARED_WAITS = 2  # so a hurried client spends at most a third of its time on a machine that hangs
 _FROM_AN_EARLIER_RELEASE = HTTPStatus.BAD_REQUEST, HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND  # to an unknown field
 _NOT_TAKEN_IN = {"status": "retry", "reason": "it is installed, but its host has yet to take it in"}
@@ -190,7 +192,7 @@ class Client:
                 return {"status": answer["status"], "reason": answer["reason"]}
             return {"status": "retry", "reason": f"{OUTDATED}: its host does not have it"}
 
-        with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+        with callers(len(self.hosts), self.has_agents) as pool:
             installed = pool.submit(insist, installations, deadline_s)
             answers = pool.map(lambda host: insist(lambda: listing(host), deadline_s), self.hosts)
             listings = dict(zip(self.hosts, answers, strict=True))
@@ -271,8 +273,10 @@ class Client:
         """A message about so many `zones` takes its host some ticks. Until it `is_drafted`, it only asks.
 
         It waits briefly, unless the host is known to be slow, or the caller can do nothing else until `deadline_s`.
+        Nor does it otherwise call a host again that has just kept it waiting in vain.
         """
-        if silence := self._given_up(address := self._addresses.hosts[host]):
+        is_dispensable = not (self.has_agents or deadline_s)  # a host gets the order from the others' stores
+        if silence := self._given_up(address := self._addresses.hosts[host], is_dispensable):
             return silence
         began_s, brief_s = time.monotonic(), _ORDER_WAIT_S + zones * _ZONE_WAIT_S
         wait_s = min(math.inf if address in self._slow else max(brief_s, deadline_s - began_s), WAIT_S + 1)
@@ -351,10 +355,10 @@ class Client:
         self._note(grid, *(reply := look_up(self._access, grid, path)))
         return reply
 
-    def _given_up(self, address: tuple[str, int]) -> Json | None:
+    def _given_up(self, address: tuple[str, int], is_dispensable: bool = False) -> Json | None:
         if not (silence := self._silences.get(address)):
             return None
-        is_spared = self._is_hurried and time.monotonic() < silence.spared_until_s
+        is_spared = (self._is_hurried or is_dispensable) and time.monotonic() < silence.spared_until_s
         return silence.answer if is_spared or time.monotonic() + PAUSE_S >= self.patience.deadline_s else None
 
     def _note(self, address: tuple[str, int], code: int, answer: Json, waited_s: float = 0) -> None:
@@ -378,6 +382,14 @@ class Client:
             return answer
         # No refusal: an earlier attempt may have changed the device before it moved.
         return {"status": "retry", "reason": f"{OUTDATED}: see {answer['host']}"}
+
+
+def callers(machines: int, are_boxes: bool) -> ThreadPoolExecutor:
+    """For one call to each machine."""
+    if are_boxes or machines < CONCURRENT_REQUESTS:
+        return ThreadPoolExecutor(CONCURRENT_REQUESTS)
+    allow_many_sockets()
+    return ThreadPoolExecutor(_MOST_HOSTS_AT_ONCE)
 
 
 def insist(attempt: Callable[[], Json], deadline_s: float) -> Json:

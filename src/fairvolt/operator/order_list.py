@@ -3,7 +3,6 @@
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
 from typing import NamedTuple
 
@@ -13,7 +12,7 @@ from fairvolt.control.orders.order import Order, OrderKind, order_in, orders_in
 from fairvolt.control.orders.superseding import precedence
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.keys.signer import author_of, described_byline, is_authorized
-from fairvolt.operator.client import CONCURRENT_REQUESTS, PAUSE_S, Client
+from fairvolt.operator.client import PAUSE_S, Client, callers
 from fairvolt.operator.counting import MACHINE
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import replies_of
@@ -66,7 +65,7 @@ def view_zones(
         keepers = {name: mesh.sample(hosts) for name, hosts in keepers.items()}
     replies: dict[str, dict[int, Json]] = {name: {host: {} for host in hosts} for name, hosts in keepers.items()}
     views, operator_keys = dict[str, ZoneView](), client.operator_keys
-    with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+    with callers(len(set().union(*keepers.values())), client.has_agents) as pool:
         while True:
             zones_on = defaultdict[int, list[str]](list)
             for name, hosts in keepers.items():

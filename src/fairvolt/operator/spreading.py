@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar
 
 from fairvolt.host.api_server import ORDERS_LIMIT_BYTES
-from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
+from fairvolt.operator.client import Client, callers
 from fairvolt.operator.counting import MACHINE, StoreVotes
 from fairvolt.operator.log import Json
 
@@ -108,7 +108,7 @@ def give_together(
     cell = client.hosts_around({host for errand in errands for host in errand.hosts})
     progress = [_Progress(errand, cell, client.has_agents) for errand in errands]
     mesh = client.mesh_rounds(errands[0].is_urgent)
-    with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+    with callers(len(cell), client.has_agents) as pool:
         while pending := {at: each for at, each in enumerate(progress) if each.outcome is None}:
             began_s = time.monotonic()
             if mesh:
