@@ -33,8 +33,8 @@ from fairvolt.operator.mesh_rounds import MeshRounds
 from fairvolt.operator.outdated import OUTDATED, why_list_is_outdated, why_outdated
 from fairvolt.operator.patience import Patience
 from fairvolt.operator.roster import Roster
-from fairvolt.wire.service import allow_many_sockets
 from fairvolt.operator.tagged_names import note_tagged_names, tagged_names
+from fairvolt.wire.service import allow_many_sockets
 
 if TYPE_CHECKING:
     from fairvolt.wire.folder import ClusterFolder
