@@ -9,7 +9,7 @@ from rigs.grids.years import uneven_year
 
 from fairvolt.errors import InputError
 from fairvolt.launch.sites import study
-from fairvolt.launch.sites.breaches import Breaches
+from fairvolt.launch.sites.breaches import Breaches, Moments, breaches_in
 from fairvolt.launch.sites.page import conclusion
 from fairvolt.launch.sites.ranking import Site, ranked_sites
 from fairvolt.launch.sites.study import Plan, Question, sites
@@ -35,6 +35,15 @@ def test_a_second_box_goes_to_another_breach():
     assert [
         site.row for site in ranked_sites(street(3), Breaches(np.ones(2), np.full(2, 0.01), relief_pu), 2, 999)
     ] == [0, 2]
+
+
+def test_a_box_that_would_push_others_out_loses_to_a_weaker_one():
+    """The first home is low. The second is just inside, and the third far from the edge."""
+    moments = Moments(np.zeros(1), np.array([[1, 0.94, 0.952, 0.99]]), *np.zeros((2, 1, 3)))
+    breaches = breaches_in(street(3), moments, np.ones(1))
+    assert breaches.depth_pu == pytest.approx([0.01, -0.002])
+    relief_pu = np.array([[0.008, -0.008], [0.004, 0], [0, 0]], np.float32)
+    assert ranked_sites(street(3), replace(breaches, relief_pu=relief_pu), 1, 999) == [(1, False)]
 
 
 def test_the_weak_homes_are_found_and_beat_a_random_choice_on_other_days(monkeypatch):

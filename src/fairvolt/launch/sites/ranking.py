@@ -29,10 +29,10 @@ def ranked_sites(feeder: Scenario, breaches: Breaches, count: int, range_m: floa
     sites: list[Site] = []
     while len(sites) < count:
         hops, toward = _paths(hears, np.flatnonzero(~is_free))
-        still = depth_pu > 0
-        before, after = _harm(depth_pu[still]), _harm(depth_pu[still] - breaches.relief_pu[:, still])
-        # Once the model has no breach left, the boxes that would have done the most alone are the spares.
-        gain = (before - after) @ breaches.hours[still] if still.any() else breaches.relief_pu @ breaches.hours
+        if (depth_pu > 0).any():
+            gain = (_harm(depth_pu) - _harm(depth_pu - breaches.relief_pu)) @ breaches.hours
+        else:  # the boxes that would have done the most alone are the spares
+            gain = breaches.relief_pu @ (breaches.hours * (breaches.depth_pu > 0))
         fits = is_free & (hops <= count - len(sites))
         row = int(np.where(fits, gain / np.maximum(hops, 1), -np.inf).argmax())
         path = [row]
