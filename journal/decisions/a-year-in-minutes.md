@@ -91,6 +91,31 @@ My first estimate scaled the difference between neighboring days by how far each
 A whole exact day would keep one core busy for longer than the whole study. So the check takes eight stretches of three hours from other days, and runs each at both speeds after the same nine hours. Hard hours are drawn more often, and weighed less, since most hours have nothing to count.
 It cannot see an error that takes longer than three hours to build up. `benchmarks/year.py` runs whole days.
 
+## The speed is no longer taken on trust
+
+Outside testing found the sun lost halved. It can be worse: on four days of the IEEE 34 with a fuller load, 60 times gave 323 kWh for 67, and under half of the hours out of band. [The manual](../../docs/year.md#measured) has that table. The sun lost grows about in step with the speed, as it would if each short spill lasted that much too long. The tap moves are furthest off at 6 times.
+
+| option | outcome |
+|---|---|
+| A lower fixed speed | Even 6 times is 20% off in sun and 33% in tap moves, at eight times the cost. |
+| Stop when two speeds agree | 60 and 20 agree on 4.7 and 5.0 hours, where the truth is 10.8. |
+| Slow down only while a bus is out or a roof spills | Not built. It could not mend the tap moves or the batteries. |
+| More days until the printed error is 10% | Not built. The true error of 24 days is 1 to 5% in the tables above, and its estimate is several times that, so it would run whole exact years for nothing. |
+| **Check slower speeds on the exact hours, and run the days at the first that agrees** | Kept. On that feeder it rejects 60, 20 and 6, as the four days do. The price is up to 50 times the work. |
+
+That is one feeder. Its whole exact year was not run, and nor was any larger feeder. `sites` still runs at 60 times, since it only compares plans.
+
+Earlier, and before a year had one sheet of settings, J1's year took 525 s on 8 cores at 60 times, and two days of two other feeders differed from exact ones by:
+
+| | hours out of band | sun lost | batteries | losses | tap moves | processor s |
+|---|---|---|---|---|---|---|
+| EPRI ckt7, `fairvolt` | +1% | none in either | -12% | 0% | 0% | 40 |
+| `ieee1547` | 0% | none in either | | 0% | 0% | 1.4 |
+| the same by OpenDSS's InvControl, by quarter hours | 0% | none in either | | | 0% | 4.9 |
+| IEEE 8500, `fairvolt` | +7% | -37% | +1% | -3% | +27% | 73 |
+| `ieee1547` | 0% | none in either | | 0% | -8% | 2.3 |
+| the same by OpenDSS | -10% | none in either | | | -20% | 24 |
+
 ## Days side by side
 
 Copies of a feeder are one scenario with several sources, so the grid, the radio and the controllers need no change. A tick of one day, with no audit:
@@ -131,4 +156,20 @@ The first two rows count only the days that have a breach with no boxes, and the
 
 **Nor is it the logarithm.** In the linear model, three saturating measures of harm left 4,536 to 4,692 bus-hours, and the logarithm 4,536.
 
-**What the trace shows.** With seed 911 every box injects all of its vars for most of a heavy day. Some customers who were at 0.95 to 0.96 pu then fall by up to 0.01 pu, and leave the band: 41 bus-hours on the worst day, beside 257 that were gained. The ranking holds only buses that are out with no boxes, so it cannot see that cost. Adding the buses near the band's edge to it is the next thing to try. It was not tried, and that this is the whole of the loss was not shown.
+**What the trace shows.** With seed 911 every box injects all of its vars for most of a heavy day. Some customers who were at 0.95 to 0.96 pu then fall by up to 0.01 pu, and leave the band: 41 bus-hours on the worst day, beside 257 that were gained. The ranking holds only buses that are out with no boxes, so it cannot see that cost.
+
+**The mend.** The ranking now also holds the buses within 0.015 pu of the edge, at the moments when that side has a breach. With seed 911 the linear model then shows the loss too: the old list leaves 22,554 bus-hours against 22,331 with no boxes, and the new one 18,368.
+
+| real controllers, on the judged days that have a breach | no boxes | old list | new list | at random |
+|---|---|---|---|---|
+| seed 911, shape 25607 | 8,752 | 9,586 | 8,144 | 8,357 |
+| seed 911, shape 25607_C | 12,731 | 11,153 | 11,194 | 11,887 |
+| seed 2718, shape 25609_C, which guided nothing | 3,314 | not run | 1,838 | 2,515, 2,889 and 3,015 |
+
+A saturating harm in place of the logarithm gave 11,263 in the second row. `test_a_box_that_would_push_others_out_loses_to_a_weaker_one` shows the mend. The manual's earlier table, with the old ranking and settings, was:
+
+| | no boxes | chosen | at random, the median of 3 | the best settings with no boxes |
+|---|---|---|---|---|
+| IEEE 8500, with 21 on regulators and capacitors | 875,214 | 2,001 | 902,798 | 161 |
+| EPRI ckt7, `--homes-only` | 6,148 | 5,668 | 5,377 | 3,730 |
+| another import of ckt7 | 8,752 | 9,130 | 8,791 | 7,854 |
