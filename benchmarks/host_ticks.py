@@ -2,6 +2,7 @@
 
 `record` steps all hosts of a cluster in virtual time, and tapes all that reaches host 0. `replay` feeds a tape to that
 host alone. It prints the times of its ticks, and a hash of all that it sent, which a change for speed must not alter.
+With `--spare`, the times are until the commands could leave, with any overrun of the tick before.
 
 python benchmarks/host_ticks.py record storm:75000 FOLDER --seconds 220 --down 97 159
 python benchmarks/host_ticks.py record noon:75000 FOLDER --seconds 120 --changes 100 --limits 30
@@ -136,7 +137,7 @@ def replay(asked):
     ready_kernels()
     host, sent, times_ms = Host(ClusterFolder(asked.folder / "cluster"), 0), hashlib.sha256(), {}
     (from_s, to_s, least_ms), stats = asked.profile, pstats.Stats()
-    crowding = np.zeros(asked.cold_mb * 2**17)
+    crowding, overrun_ms = np.zeros(asked.cold_mb * 2**17), 0
     with short_collections(is_brief=False):
         for tick, calls in zip(range(asked.seconds * TICKS_PER_S), taped(asked.folder), strict=False):
             profile = cProfile.Profile() if from_s <= tick / TICKS_PER_S < to_s else None
@@ -154,6 +155,11 @@ def replay(asked):
                         for field in rows.dtype.names:  # padding is undefined
                             sent.update(rows[field].tobytes())
                     sent.update(repr((output.mail, output.host_mail, output.writes, result[1])).encode())
+            if asked.spare and tick in times_ms:
+                began_s = time.thread_time()
+                host.node.catch_up(lambda until_s=began_s + 0.055 - times_ms[tick] / 1000: time.thread_time() < until_s)
+                times_ms[tick] += overrun_ms
+                overrun_ms = max(times_ms[tick] + 1000 * (time.thread_time() - began_s) - 1000 / TICKS_PER_S, 0)
             if profile and times_ms.get(tick, -1) >= least_ms:
                 stats.add(profile)
     ticks, ms = np.array([*times_ms]), np.array([*times_ms.values()])
@@ -187,5 +193,6 @@ if __name__ == "__main__":
     recording.add_argument("--limits", type=int, default=0, help="the seconds between limits to every zone")
     replaying.add_argument("--profile", type=float, nargs=3, default=(0, 0, 0))
     replaying.add_argument("--cold-mb", type=int, default=0, help="of other work between ticks, as in real time")
+    replaying.add_argument("--spare", action="store_true", help="leave work to spare time, as a real host does")
     arguments = parser.parse_args()
     arguments.job(arguments)

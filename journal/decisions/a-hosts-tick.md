@@ -18,8 +18,9 @@ The first 170 s of `storm:75000` on ten hosts, with this one down for 10 s: 1,60
 |---|---|---|---|---|---|
 | before | 15.1 | 114 | 206 | 80 | 35 |
 | new settings only for their rows, and news read once | 11.5 | 63 | 134 | 25 | 6 |
-@SPARE@
+| and switches followed after the commands, as a real host now does; replayed later | 8.7 | 22 | 132, its first tick | 3 | 1 |
 
+The last row counts the time until the commands could leave, with any overrun of the tick before. The work is the same, and news from the store binds up to a tick later.
 The first two send the same bytes. So do 65 scenarios of `benchmarks/fingerprint.py`.
 
 | change | what it gained alone |

@@ -88,6 +88,22 @@ def test_they_follow_a_transfer_once_it_is_reported_and_come_back():
     assert zones_at(scenario, 6, 12, 20) == [NORMAL, MOVED, NORMAL]
 
 
+def test_a_real_host_takes_the_same_settings_between_its_steps_at_most_a_turn_later():
+    def changes(is_real):
+        scenario = two_feeders(*transfer(2), closes(9, "S1"), opens(9, "tie"))
+        run = RegionRun(scenario, cluster := VirtualCluster(scenario, "corridor", np.arange(6) % 3, 3), lambda _: None)
+        for tick in range(200):
+            before = cluster.node.fleet
+            run.step()
+            assert not is_real or cluster.node.fleet is before
+            if is_real:
+                cluster.node.catch_up(lambda: False)
+            if tick % 30 == 15:
+                yield repr(cluster.node.fleet.settings.tolist())
+
+    assert (found := [*changes(is_real=True)]) == [*changes(is_real=False)] and len({*found}) > 1
+
+
 def test_a_late_report_does_not_undo_a_later_move():
     scenario = two_feeders(*transfer(2, reported_after_s=10), closes(5, "S1"), opens(5, "tie"))
     assert zones_at(scenario, 18) == [NORMAL]

@@ -126,8 +126,10 @@ class HostedNode:
     def catch_up(self, has_time: Callable[[], bool]) -> None:
         """Call it once a tick's commands have left. From then on a step does only what must not wait for spare time."""
         self.core.pace = max(len(self.core.ids) / (COPIES_PER_TICK * _SLOWEST_HANDING_TICKS), _SLICE)
+        self.core.follow_switches_ahead()
         while has_time() and self.core.catch_up(_SLICE):
-            self._order_states = None
+            pass
+        self._order_states = None
 
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
         """Radio traffic from any host, this one included."""
