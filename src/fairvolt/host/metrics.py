@@ -42,7 +42,7 @@ COUNTERS = {
 GAUGES = {
     "tick": "The last tick answered.",
     "grid_heard": "1 while measurements are arriving.",
-    "missing_peers": "Hosts and grid processes that should be heard, and have been silent for 2 s.",
+    "missing_peers": "Hosts and grid processes that should be heard, and do not answer greetings.",
     "busiest_second_cpu_seconds": "The most processor time used in ten ticks.",
     "controllers": "Controllers on this host.",
     "members": "Controllers that are enrolled and take part in their group.",

@@ -17,11 +17,14 @@ from fairvolt.wire.addresses import Address
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 
+# Any host may call. Past the first few, each is greeted more rarely, or a cell's greetings would grow with its square.
+_CLOSE_CALLERS, _SLACK_S = 32, 0.1
+
 
 class PeerLink:
     def __init__(self, number: int, endpoint: Endpoint, node: HostedNode, addresses: Mapping[int, Address]) -> None:
         self._number, self._endpoint, self._node, self._addresses = number, endpoint, node, addresses
-        node.unreached = endpoint.missing
+        node.unreached, self._callers = endpoint.missing, 0
         if Kind.FRAME_DELTAS in self._accepted():
             endpoint.generations.delta_frame_bytes = node.frame_type.itemsize
         self.relink()
@@ -37,6 +40,7 @@ class PeerLink:
         self._routes = Routes(self._number, self._node.fleet, placement.neighbor_hosts, in_reach)
         for peer in (*self.peers, *placement.backup_hosts(self._number), *placement.backed_up_hosts(self._number)):
             self._add(peer)
+            self._endpoint.allow_quiet(peer, 0)
 
     def send(self, tick: int, output: Output) -> None:
         self._send_frames(tick, output)
@@ -114,9 +118,11 @@ class PeerLink:
 
     def _meet(self, peer: int) -> bool:
         """Any two hosts may have to pass on the records of a third that is gone. They link when one first calls."""
-        if peer in self._addresses and peer != self._number:
+        if peer in self._addresses and peer != self._number and not self._endpoint.knows(peer):
             with contextlib.suppress(InputError):
                 self._add(peer)
+                self._endpoint.allow_quiet(peer, max(self._callers - _CLOSE_CALLERS, 0) * _SLACK_S)
+                self._callers += 1
         return self._endpoint.knows(peer)
 
     def _add(self, peer: int) -> None:
