@@ -1,11 +1,12 @@
 # An order that a slow start gave late was called disobeyed
 
-**Found** by running the tests of real processes with 28 workers on 16 cores, beside other work. It is open.
+**Found** by running the tests of real processes with 28 workers on 16 cores, beside other work.
 
 **How it showed.** Both cases of `test_a_real_grid_process_0_is_killed_before_an_order_and_gives_it_late` failed with "order not obeyed". They had passed in every run on 32 cores.
 
-**Cause.** The scenario's operator runs in the grid process's recorder, which starts after the first tick. That took 4.8 and 6.4 s here. The audit counts the operator as back from the first tick, and allows 5 s.
+**Cause.** The scenario's operator runs in the grid process's recorder, which a restart does not wait for. That took 4.8 and 6.4 s here. The audit counted the operator as back from the first tick, and allows 5 s.
 
-**What was done.** The test checks a deadline, so it is now marked `real_time`, and runs on quiet cores with the same assertions.
+**Fix.** The operator's absence ends when it has begun. The recorder notes the ticks that went by until then, also where there is only one grid process.
+Until its recorder is ready, process 0 says so to the others, which note its absence in records of their own.
 
-**The mend, not yet made.** The operator's absence should end when the recorder says that it is ready, both in the shared record and in what `OperatorWatch` asks of process 0.
+**Tests.** `test_the_operator_is_absent_until_its_recorder_is_ready`, and `test_another_process_takes_the_operator_for_absent_while_it_starts`.

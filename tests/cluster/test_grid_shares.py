@@ -4,6 +4,7 @@ import os
 import shutil
 import time
 from dataclasses import fields, is_dataclass, replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -18,6 +19,8 @@ from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.cluster.grid_process.share import cut_shares, share_from_tables, stored_share
 from fairvolt.cluster.grid_process.table_names import TableNames
 from fairvolt.cluster.prepare import prepare
+from fairvolt.cluster.grid_process.main import GridProcess
+from fairvolt.cluster.grid_process.missed_orders import MissedOrders
 from fairvolt.operator.scripted import _Schedule
 from fairvolt.record.operator_absences import note_operator, operator_absences
 from fairvolt.record.part import PartOfRecord
@@ -169,3 +172,11 @@ def test_a_period_is_sealed_from_a_share_just_as_from_all_tables(tmp_path):
         part, scope = PartOfRecord(apart, cut(grid).for_audit), Scope(regions=[grid])
         assert plain(part.regions()[grid].events) == plain(Record(whole).regions()[grid].events)
         assert verdict_so_far(part, 1, scope)[0] == verdict_so_far(Record(whole), 1, scope)[0]
+
+
+@pytest.mark.parametrize(("is_loading", "clock_s"), [(True, None), (False, 20)])
+def test_another_process_takes_the_operator_for_absent_while_it_starts(is_loading, clock_s):
+    first = SimpleNamespace(_out=None, _scenario=None, _tick=200, _is_recorder_loading=is_loading)
+    other = SimpleNamespace(_addresses=SimpleNamespace(grids=[None]))
+    other._call = lambda _, question: GridProcess._answer_about_orders(first, question).body
+    assert MissedOrders._operators_clock_s(other) == clock_s

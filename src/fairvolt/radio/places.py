@@ -5,14 +5,13 @@ import numpy as np
 from fairvolt.array_types import GivenComplexes
 from fairvolt.compiled import Indices, kernel
 from fairvolt.grid.addressing import UNKNOWN, rows_of
-from fairvolt.radio.spans import spans
 from fairvolt.units import Array
 
 
 class Places:
     def __init__(self, ids: Array, place_m: Array) -> None:
-        self.at_m, place, self._count = np.unique(place_m, return_inverse=True, return_counts=True)  # west to east
-        self._by_place, self._first = place.argsort(kind="stable"), self._count.cumsum() - self._count
+        self.at_m, place, count = np.unique(place_m, return_inverse=True, return_counts=True)  # west to east
+        self._by_place, self._first = place.argsort(kind="stable"), np.append(0, count.cumsum())
         self._ids, self._of_id = ids.astype(np.intp)[ids.argsort()], np.append(place[ids.argsort()], UNKNOWN)
 
     def of(self, ids: Array) -> Array:
@@ -25,9 +24,9 @@ class Places:
         order = place.argsort(kind="stable")
         return ids[order], place[order].searchsorted(np.arange(len(self.at_m) + 1))
 
-    def listed_at(self, places: Array) -> Array:
-        """Those of the radios that it began with which stand at these places, as indexes."""
-        return self._by_place[spans(self._first[places], self._count[places])[1]]
+    def listed(self) -> tuple[Array, Array]:
+        """As `radios`, but only those that it began with, and as indexes."""
+        return self._by_place, self._first
 
     def add(self, radio: int, beside: int) -> None:
         """A radio whose place is not known takes that of another, if that one's is."""

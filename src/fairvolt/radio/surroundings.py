@@ -43,11 +43,27 @@ class Surroundings:
     def hosts_in_reach(self) -> Array:
         """Pairs of a row and a host that has a radio which that row can disturb."""
         new = np.setdiff1d(self.of_row, list(self._hosts_around))
-        first, around = self.places.pairs_within(self._channel.reach_m, new)
-        for place, near in zip(new.tolist(), np.split(around, first[1:]), strict=False):
-            self._hosts_around[place] = np.unique(self._hosts[self.places.listed_at(near)])
+        known, host_of_radio = np.unique(self._hosts, return_inverse=True)
+        by_place, first_radio = self.places.listed()
+        near = self.places.pairs_within(self._channel.reach_m, new)
+        _mark_hosts(host_of_radio[by_place], first_radio, *near, reached := np.zeros((len(new), len(known)), bool))
+        self._hosts_around |= {place: known[own] for place, own in zip(new.tolist(), reached, strict=True)}
         hosts = [self._hosts_around[place] for place in self.of_row.tolist()]
         return np.c_[np.arange(len(hosts)).repeat(list(map(len, hosts))), np.concatenate(hosts)]
+
+
+@kernel
+def _mark_hosts(
+    hosts: Indices,
+    first_radio: Indices,
+    first: Indices,
+    near: Indices,
+    reached: Annotated[Array, array_of(np.bool_, 2)],
+) -> None:
+    for center in range(len(reached)):
+        for place in near[first[center] : first[center + 1]]:
+            for at in range(first_radio[place], first_radio[place + 1]):
+                reached[center, hosts[at]] = True
 
 
 @kernel
