@@ -14,13 +14,13 @@ from rigs.processes.real_cluster import logged, started, until
 from fairvolt.audit.rolling.sealing import seal
 from fairvolt.audit.rolling.so_far import Scope, verdict_so_far
 from fairvolt.cluster.grid_process import recording, whole_fleet
+from fairvolt.cluster.grid_process.main import GridProcess
+from fairvolt.cluster.grid_process.missed_orders import MissedOrders
 from fairvolt.cluster.grid_process.record import note_joins, open_record
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.cluster.grid_process.share import cut_shares, share_from_tables, stored_share
 from fairvolt.cluster.grid_process.table_names import TableNames
 from fairvolt.cluster.prepare import prepare
-from fairvolt.cluster.grid_process.main import GridProcess
-from fairvolt.cluster.grid_process.missed_orders import MissedOrders
 from fairvolt.operator.scripted import _Schedule
 from fairvolt.record.operator_absences import note_operator, operator_absences
 from fairvolt.record.part import PartOfRecord
