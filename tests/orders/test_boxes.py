@@ -12,11 +12,11 @@ from drill_agents import Street
 
 from fairvolt.agent.state import State
 from fairvolt.control.facts.letters import is_about_facts
-from fairvolt.control.orders.order import Order, OrderKind, packed
+from fairvolt.control.orders.order import Order, OrderKind, order_in, packed
 from fairvolt.control.orders.restraints import is_idle, presumed_orders
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.control.registry.records import Engagement
-from fairvolt.host.order_desk import OrderRequest
+from fairvolt.host.order_desk import OrderRequest, fact_from_text, parse_orders
 
 KEY, NOW_S, DAY_S = b"k" * 32, 1_800_000_000, 86_400
 
@@ -194,3 +194,13 @@ def test_what_the_first_release_noted_of_its_orders_is_still_read():
 
     assert is_idle(mark(was_idle=True, reserve_soc=0.5))
     assert [each.soc for each in presumed_orders(mark(reserve_soc=0.555))] == [0.56]
+
+
+def test_a_box_tells_a_giver_none_of_the_orders_that_are_spent():
+    node = (street := OrderedStreet()).serving[0].node
+    standing, *spent = (Order(0, id_, OrderKind.RESERVE, packed(0.1), NOW_S) for id_ in range(20))
+    for order in (standing, *(each.end(NOW_S) for each in spent)):
+        node.core.facts.give([0], signed(order.fact(), KEY))
+    street.run(2)
+    answer = node.take_orders(parse_orders({"zone": 0, "signed": [], "about": [7]}), {"box": 0})
+    assert {order_in(fact_from_text(text)).id for text in answer["signed"]} == {0, 7} and answer["spent"] == 18
