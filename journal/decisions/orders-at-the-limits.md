@@ -1,7 +1,7 @@
 # Orders at the limits: history, many hosts, many zones
 
 **Problem.** An order's cost grew with three things that should not matter: the orders that its zone has had, the hosts that hang, and the square of the hosts in a cell.
-All figures are single runs on four cores of a machine whose other cores were busy. The counts are exact.
+Figures are single runs unless several are given, on four cores of a machine whose other cores were busy. The counts are exact.
 
 ## The limit
 
@@ -10,16 +10,17 @@ It takes one signature for each zone, one check of that on each host of the cell
 With 237 zones in a cell that is 25 ms of checks on a host, so the limit to an acknowledgment is about 0.3 s to start, 0.5 s of rounds and 0.4 s for 7,500 controllers to take it: 1.2 s.
 A pause's command then waits until the last inverter has ramped down, which takes 2.8 s in `noon`. So its limit is 4 s.
 
-A pause of 22,500 devices on three hosts, in seconds from the command's start:
+A pause of 22,500 devices on three hosts, until its command has ended:
 
-| | before | after | limit |
-|---|---|---|---|
-| imports | 0.66 | 0.40 | 0.3 |
-| signed, recorded and sent | 0.9 | 0.8 | 0.5 |
-| acknowledged, and in force on all | 2.5 to 2.8 | 3.0 to 3.3 | 1.2 |
-| the last has ramped down | 5.5 | 6.1 | 4.0 |
+| | s |
+|---|---|
+| before, in the first run: imports 0.66, sent at 0.9, acknowledged and in force on all at 2.5 to 2.8 | 5.5 |
+| the earlier command and the new one by turns, on the new hosts | 5.5, 5.5 and 5.9; 5.1, 4.8 and 4.9 |
+| beside three loops of `status --all` and 20 changes a second, with no late command | 5.3 |
+| while the machine was at its busiest | 6.1 |
 
-The machine was far busier in the second run, so these show no gain. **The 5 s are still missed.** Two seconds go to the pace at which a host hands an order to its controllers (`Backlog`), and nearly three to the ramp.
+Imports without Numba gave 0.3 s of that. Up to two seconds go to the pace at which a host hands an order to its controllers (`Backlog`), and nearly three to the ramp.
+**The target's 150,000 devices were not run here.** Their hosts have three times as many zones each, so the 5 s are probably still missed.
 During an order, answering the rounds is 19% of a host's time, its controllers' review 19%, and its HTTP threads 4%.
 
 ## What each change gained
@@ -33,9 +34,9 @@ During an order, answering the rounds is 19% of a host's time, its controllers' 
 | `orders` leaves out what is spent | the same history | over 50 s | 5.4 s |
 | A list of statuses has each list of orders once in a tick | `status --all`, the same history | fails after 26 s | 4.1 s |
 | A list of zones names the cell once | a pause of 1,000 hosts (mock) | 756 MB, 23 s of processor, 2.7 GB of memory | 72 MB, 6.5 s, 0.3 GB |
-| A hung host is waited for once, and all of them together | the same, with 450 hung | 35.5 s | HUNG1K |
-| | 150,000 devices, 7 of 20 hung (mock) | HUNG20 |
-| Names are counted by sets, and with the first row | the command's processor for 750,000 devices (mock) | 9.8 s | 8.1 s |
+| A hung host is waited for once, and all of them together | the same, with 450 hung (mock) | 35.5 s | 7.3 s |
+| | 150,000 devices, 7 of 20 hung (mock) | 17.2 s | 4.4 s |
+| Names are counted by sets, and imports are lighter | the command's processor for 750,000 devices (mock) | 9.8 s | 8.1 s |
 
 The mock answers for each host from memory after 50 ms, with no TLS, and has the order in force at once. It measures the command alone.
 With only the 288 waiting limits, a limit took 3.8 s, and a second one had no late command.
@@ -81,7 +82,8 @@ No cell of that size was run on real processes.
 - I expected the counting of names to be the command's cost at 750,000 devices. It was a seventh. A third is JSON, of which the folder's two tables are 0.8 s each time.
   Each further round costs about a second, and only a process for each cell would make that flat.
 - My first fleets of 4,000 zones had zones whose devices were no radio neighbors. Each device then relayed 40 zones, a step took 0.5 s, and orders got 15 ms of it.
-  Orders now get 15% of the time however long a step takes. ZONES
+  Orders now get 15% of the time however long a step takes.
+- With 3,745 zones of radio neighbors in one cell, a limit took 20 s, a pause 20 s with 2% of commands late, and `orders` 4.8 s. Half of it is the round that files the order, in which hosts have only that 15% to spare.
 - A host whose store has 233,000 orders needs 48 s of processor to start, and 630 MB. On an empty disk it checks 600 a second.
 - The gateway, the dashboard and `orders --history` still read all history.
 - A change of rating still takes 0.7 s. Its [seven ticks](changes-a-second.md#the-roofline) each wait for the next step, so only a step between ticks would reach 0.2 s. That was not tried.
