@@ -34,7 +34,11 @@ class LaneView(Lane):
     idle: Flag
     paused: Flag
     relieves: Flag  # a full line or transformer bars some of its kW, or soon will
-    lost_swing_pu: F32  # what absorbed vars that such an element bars no longer do for its bus
+    barred_vars: F32  # the share of its vars that such an element keeps it from absorbing
+    lost_swing_pu: F32  # what absorbed vars that it bars no longer do for its bus
+    freed_pu: F32  # what those do once a spill has made room for them,
+    freed_from: F32  # the spill at which they begin to come back,
+    freed_per_spill_pu: F32  # and how steeply
     lent_pu: F32  # how much higher its bus would be without those that it has back for a while
     coming_pu: F32  # and how much higher the bars that are planned will leave it
     has_sections: Flag  # the next two hold

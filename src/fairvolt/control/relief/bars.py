@@ -14,20 +14,20 @@ ABSORBING, INJECTING, FEEDING, DRAWING = range(4)
 WIDEST = np.array([1, 1, 2 * RATIO_LIMIT, 2 * RATIO_LIMIT])
 VARS, KW = slice(ABSORBING, FEEDING), slice(FEEDING, None)
 _ALIKE = np.array([0.03, 0.03, 0.01, 0.01])  # bars that differ by no more are under a point of loading apart
-_EFFECTS = "lost_swing_pu", "lent_pu", "coming_pu"
+_EFFECTS = "lost_swing_pu", "lent_pu", "coming_pu", "freed_pu", "freed_per_spill_pu", "freed_from", "barred_vars"
 
 
 class Barred(NamedTuple):
     rows: Array  # which may repeat
     bars: Array
     relieves: Array  # with its kW, now or soon. An idle zone's radios must wake before that begins
-    effects_pu: Array  # on each one's bus, as the `_EFFECTS` of `LaneView`
+    effects: Array  # on each one's bus, as the `_EFFECTS` of `LaneView`
 
     def show(self, views: LaneView) -> None:
         """Where elements are nested, the larger effect includes the smaller. So the largest is written last."""
-        for name, effect_pu in zip(_EFFECTS, self.effects_pu.T, strict=True):
-            order = effect_pu.argsort()
-            getattr(views, name)[self.rows[order]] = effect_pu[order]
+        for name, effect in zip(_EFFECTS, self.effects.T, strict=True):
+            order = effect.argsort()
+            getattr(views, name)[self.rows[order]] = effect[order]
         views.relieves[self.rows[self.relieves]] = True
 
     def hide(self, views: LaneView) -> None:

@@ -9,7 +9,7 @@ from fairvolt.control.relief.bars import vars_within
 from fairvolt.control.relief.flows import Flows
 from fairvolt.control.relief.need import FULL, Case
 from fairvolt.table import reach
-from fairvolt.units import BATTERY, Array
+from fairvolt.units import BATTERY, KVAR_SHARE, Array
 
 _ADDED_WHEN_FULL = 0.005  # to an element that the sun alone fills. Promise 6 allows 0.02, and the rest is for errors
 _SUN_ERROR = 0.1
@@ -32,7 +32,7 @@ class Seen(NamedTuple):
         return Seen(*(each[chosen] for each in self))
 
 
-def estimated(own: Array, flows: Flows, seen: Seen) -> Case:
+def estimated(own: Array, flows: Flows, seen: Seen, vars_pu: Array | float = 0.0) -> Case:
     """It takes every device behind the element to be like itself. The largest claim wins, so errors spare the wires."""
     sun = np.where(np.isnan(seen.sun), seen.ratio < 0, seen.sun)
     room_kwh = (own["soc_max"] - own["soc"]) * own["kwh"]
@@ -44,11 +44,13 @@ def estimated(own: Array, flows: Flows, seen: Seen) -> Case:
     v_pu, push = seen.v_pu.clip(*_CREDIBLE_PU), (-seen.ratio).clip(0)
     # The same kW are more current at a lower voltage, so control adds to a full element without any vars.
     lowered_pu = own["swing_pu"][:, 1] * push.clip(max=1) + own["swing_pu"][:, 0] * sun * (push - 1).clip(0)
+    given = np.nan_to_num(seen.q_kvar / (KVAR_SHARE * own["kva"]).clip(1e-6)).clip(-1, 1)
+    lowered_pu -= vars_pu * (push.clip(max=1) + given).clip(0) * (push > 0)
     is_held = own["behind_regulator"] & (flows.unaided_pu > 0)  # whose taps give that back
     unaided_pu = np.maximum(v_pu + lowered_pu * ~is_held, flows.unaided_pu * (is_held | own["has_members"]))
     unaided = flows.unaided_loading(sun, v_pu, unaided_pu)
     allowed = np.maximum(unaided + _ADDED_WHEN_FULL, FULL)
-    return Case(flows, sun, v_pu, seen.ratio, seen.ratio.clip(-1, 1), allowed, np.zeros(len(own), complex))
+    return Case(flows, sun, v_pu, seen.ratio, seen.ratio.clip(-1, 1), allowed, np.zeros(len(own), complex), vars_pu, given)
 
 
 def measured(own: Array, flows: Flows, seen: Seen, bars: Array) -> Case:

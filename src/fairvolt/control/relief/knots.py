@@ -22,6 +22,7 @@ class Knots(RowState):
         self.round = np.full(count, -np.inf)  # the number of the present round
         self.unmetered_rounds = np.zeros(count, int)  # that have passed with no word from the element's meter
         self._rounds_seen, self._unheld_rounds = np.zeros((2, count), int)
+        self._unbarred_rounds = np.full(count, _HELD_ROUNDS + 1)
         self._bars = np.zeros((count, 4, 4))
         self.is_told, self._untold_rounds = np.zeros(count, bool), np.zeros(count, int)  # of the last knot
         self._is_metered, self._is_void = np.zeros((2, count), bool)  # as in `Letter`
@@ -36,6 +37,7 @@ class Knots(RowState):
         self.unmetered_rounds[duties] = (self.unmetered_rounds[duties] + 1) * ~self._is_metered[duties]
         self.round[duties] = np.floor(rounds)
         self._rounds_seen[duties] += 1
+        self._unbarred_rounds[duties] = (self._unbarred_rounds[duties] + 1) * ~bars.any(axis=(1, 2))
         self._unheld_rounds[duties] += 1
         self.is_told[duties] = self._is_metered[duties] = self._is_void[duties] = False
 
@@ -47,6 +49,10 @@ class Knots(RowState):
 
     def widest_ahead(self, duties: Array) -> Array:
         return np.asarray(self._bars[duties, _ENDING:].max(axis=1))
+
+    def have_lately_ended(self, duties: Array) -> Array:
+        """Whether it has no bars, but a silence since its last ones would still have kept those."""
+        return np.asarray((self._unbarred_rounds[duties] <= _HELD_ROUNDS) & ~self._bars[duties, _BEGUN:].any(axis=(1, 2)))
 
     def is_caught_up(self) -> Array:
         """Whether it has seen two whole rounds, in which it would have heard of any bars and taken them up."""
@@ -67,6 +73,7 @@ class Knots(RowState):
 
     def void(self, duties: Array | int) -> None:
         """The meter has found room, so all bars end at once, with those that have been claimed in this round."""
+        self._unbarred_rounds[duties] *= ~self._bars[duties].any(axis=(-2, -1))
         self._bars[duties], self._is_void[duties], self.is_told[duties], self._is_metered[duties] = 0, True, True, True
 
     def letter(self, duty: int, zone: int, element: int) -> Letter:

@@ -11,12 +11,14 @@ from fairvolt.control.frames import Mail
 from fairvolt.control.relief.bars import ABSORBING, KW, Barred, are_wider, withheld_vars
 from fairvolt.control.relief.duties import Duties
 from fairvolt.control.relief.estimate import Seen
+from fairvolt.control.relief.freeing import Freeing
 from fairvolt.control.relief.knots import Knots
 from fairvolt.control.relief.leeway import Leeway
 from fairvolt.control.relief.letters import Letter, rounded
 from fairvolt.control.relief.meters import Meters
-from fairvolt.control.relief.need import FULL, has_room, needed_bars
+from fairvolt.control.relief.need import has_room
 from fairvolt.control.relief.patience import Patience
+from fairvolt.control.relief.solitude import outlasting, own_bars, solitude
 from fairvolt.control.relief.turns import Turns
 from fairvolt.control.relief.voices import Voices
 from fairvolt.control.settings import NOBODY, Duty
@@ -32,6 +34,8 @@ _METER_MISSED_ROUNDS = 4
 
 class Batch(Protocol):
     def zone_time_s(self, rows: Array) -> Array: ...
+    def common_ratio(self, rows: Array) -> Array: ...
+    def silent_s(self, rows: Array) -> Array: ...
     def seen_by(self, rows: Array, ratio: Array) -> Seen: ...
 
 
@@ -108,8 +112,9 @@ class Relief:
             state.voices.note_news(ended, tick)
         state.leeway.pass_time(_STRIDE_S)
         state.leeway.note_bars(is_barred, knots.is_caught_up())
-        if len(duties := np.flatnonzero(is_barred & table.is_behind)):
-            self.barred = self._barred(duties, rounds[duties], batch)
+        alone = solitude(batch.silent_s(table.rows))
+        if len(duties := np.flatnonzero((is_barred | running & (alone * state.ratio != 0)) & table.is_behind)):
+            self.barred = self._barred(duties, rounds[duties], alone[duties], batch)
 
     def _begin_round(self, tick: int, duties: Array, seen: Seen, rounds: Array) -> None:
         state, knots = self._state, self._state.knots
@@ -129,16 +134,17 @@ class Relief:
             speakers, bars = Meters(self._table, knots, duties[chosen], seen.of(chosen), rounds[chosen]).claims()
             knots.claim(speakers, bars, by_meter=True)
             state.voices.note_news(speakers, tick)
+            # Whoever has missed the end of the bars would keep them.
+            meters = duties[chosen]
+            knots.void(ended := meters[knots.have_lately_ended(meters)])
+            state.voices.note_news(ended, tick)
 
     def _claim_by_estimate(self, tick: int, duties: Array, seen: Seen) -> None:
         state, table = self._state, self._table
         last, round_s, role = state.knots.last_agreed(duties), table.round_s[duties], table.role[duties]
         unseen_s = _METER_MISSED_ROUNDS * round_s * (role == Duty.FOLLOWS_METER)
         bars = state.patience.bars(tick, duties, case := table.estimated(duties, seen), last, round_s, unseen_s)
-        if unseen_s.any():  # or the sun would overload the element as soon as its meter is not heard
-            at_light_load = needed_bars(case._replace(allowed=np.full(len(duties), FULL)))
-            bars = np.maximum(bars, np.minimum(last, at_light_load) * (unseen_s > 0)[:, None])
-        bars = rounded(bars)
+        bars = rounded(np.maximum(bars, outlasting(case, last * (unseen_s > 0)[:, None])))
         waits = table.is_trunk[duties]
         state.turns.wait(duties[waits], bars[waits], last[waits], state.knots.round[duties[waits]])
         # Silence keeps the bars as they are, so their end must be told too.
@@ -153,26 +159,36 @@ class Relief:
         knots.claim(duties[is_news], bars[is_news], by_meter=False)
         self._state.voices.note_news(duties[is_news], tick)
 
-    def _barred(self, duties: Array, rounds: Array, batch: Batch) -> Barred:
-        table, knots, leeway = self._table, self._state.knots, self._state.leeway
-        ratio, lent = self._state.ratio[duties], np.zeros(len(duties))
-        bars, planned = knots.bars_at(duties, rounds, ratio), knots.widest_ahead(duties)
-        if len(at := np.flatnonzero(table.has_no_meter[duties])):
-            seen = self._seen(unmetered := duties[at], batch)
+    def _barred(self, duties: Array, rounds: Array, alone: Array, batch: Batch) -> Barred:
+        table, knots, ratio = self._table, self._state.knots, self._state.ratio[duties]
+        bars, planned = knots.bars_at(duties, rounds, ratio), knots.widest_ahead(duties) * (alone == 0)[:, None]
+        (freed, lent), freeing = np.zeros((2, len(duties))), np.zeros((3, len(duties)))
+        if len(at := np.flatnonzero(table.has_no_meter[duties] | (alone > 0))):
+            seen = self._seen(estimating := duties[at], batch)
+            case, is_unmetered = table.estimated(estimating, seen), table.has_no_meter[estimating]
+            common = case.spilling_at_most(batch.common_ratio(table.rows[estimating]))
+            is_roomy = has_room(common)
             # A cloud makes room far sooner than the next claims could say so.
-            free = at[has_room(table.estimated(unmetered, seen))]
+            free = at[is_unmetered & is_roomy & (has_room(case.unspilled()) if (common.ratio < -1).any() else True)]
             bars[free] = planned[free] = 0
             # A trunk's vars move its whole zone, which would ring between a spill and their slow return.
-            few = at[~table.is_trunk[unmetered]]
-            bars[few] = leeway.eased(duties[few], bars[few], ratio[few])
-            lent[at] = leeway.lend(table, unmetered, seen, bars[at], _STRIDE_S)
+            few = at[is_unmetered & ~table.is_trunk[estimating]]
+            bars[few] = self._state.leeway.eased(duties[few], bars[few], ratio[few])
+            if alone.any():
+                bars[at] += alone[at, None] * (own_bars(case, bars[at] * ~is_unmetered[:, None]) - bars[at])
+            by_spill, in_zone = Freeing.of(case, bars[at]), is_unmetered * (1 - alone[at])
+            by_zone = np.where(is_roomy, bars[at, ABSORBING], by_spill.by_zone(common))
+            freed[at], freeing[:, at] = np.maximum(by_zone * in_zone, by_spill.by_own_spill(case)), by_spill
+            left = (bars[at] - freed[at, None]).clip(0) * in_zone[:, None]
+            lent[at] = self._state.leeway.lend(table, estimating, seen, left, _STRIDE_S)
         withheld, relieves = withheld_vars(bars, ratio), np.asarray((bars + planned)[:, KW].any(axis=1))
-        bars[:, ABSORBING] -= lent
+        bars[:, ABSORBING] -= lent + freed
         # Ahead of a trunk's bars a weak zone would spill, and make the very room that ends them. So those are not
         # announced.
         coming = (withheld_vars(planned, ratio) - withheld).clip(0) * ~table.is_trunk[duties]
-        shares = np.c_[withheld > 0, lent, coming]
-        return Barred(table.rows[duties], bars.astype(np.float32), relieves, shares * table.vars_pu[duties, None])
+        lost_pu = np.c_[withheld > 0, lent, coming] * table.vars_pu[duties, None]
+        effects = np.c_[lost_pu, Freeing(*freeing).effects(table.own["swing_pu"][duties, 1]), bars[:, ABSORBING]]
+        return Barred(table.rows[duties], bars.astype(np.float32), relieves, effects)
 
     def _hear(self, tick: int, mail: Sequence[tuple[int, Mail]]) -> None:
         state, knots, with_news = self._state, self._state.knots, []

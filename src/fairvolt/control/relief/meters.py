@@ -33,7 +33,7 @@ class Meters(NamedTuple):
         step = self.table.round_s[self.duties] * np.maximum(1 / _VARS_GONE_S, excess / _EXCESS_S)
         # During a steep ramp a reading may be ahead of its lag, and would pass for room.
         kept = last * ((self._bars(lags=0) - self._bars(lags=2))[:, KW] > _STEEP).any(axis=1, keepdims=True)
-        bars = rounded(np.max([next_bars(case, last, step), bars_under_spill(case), kept], axis=0))
+        bars = rounded(np.max([next_bars(case, needed_bars(case), last, step), bars_under_spill(case), kept], axis=0))
         # A meter also speaks whenever the devices behind it might otherwise hold back by their own estimates.
         estimate = self.table.estimated(self.duties, self.seen)._replace(allowed=np.full(len(last), _NEARLY_FULL))
         tells = (bars + last + needed_bars(estimate)).any(axis=1)

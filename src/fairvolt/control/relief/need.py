@@ -10,7 +10,7 @@ from fairvolt.control.relief.flows import Flows
 from fairvolt.units import RATIO_LIMIT, Array
 
 FULL = 0.97  # of its rating. Under 0.9 it would be unfair to hold back, and over 1.01 harmful not to
-_ROOMY = 0.92
+ROOMY = 0.92
 _HALVINGS = 10
 
 
@@ -24,10 +24,19 @@ class Case(NamedTuple):
     vars_ratio: Array
     allowed: Array  # loading
     unmodelled: Array  # what a meter shows beyond `Flows.fed`
+    vars_pu: Array | float = 0.0  # how far all those devices' vars move the voltage,
+    given_vars: Array | float = 0.0  # and the ratio of them that was given at `v_pu`
 
     def fed(self, kw_ratio: Array, vars_ratio: Array) -> Array:
         """As a share of the rating at this voltage."""
-        return (self.flows.fed(self.sun, self.v_pu, kw_ratio, vars_ratio) + self.unmodelled) / self.v_pu
+        v_pu = self.v_pu + self.vars_pu * (vars_ratio - self.given_vars)
+        return (self.flows.fed(self.sun, self.v_pu, kw_ratio, vars_ratio) + self.unmodelled) / v_pu
+
+    def unspilled(self) -> "Case":
+        return self._replace(ratio=self.ratio.clip(-1))
+
+    def spilling_at_most(self, ratio: Array) -> "Case":
+        return self._replace(ratio=np.maximum(self.ratio, ratio.clip(max=-1)))
 
     def fed_within(self, bars: Array) -> Array:
         return self.fed(kw_within(bars, self.ratio), vars_within(bars, self.vars_ratio))
@@ -51,10 +60,16 @@ def needed_bars(case: Case) -> Array:
     return bars * is_over[:, None]
 
 
+def lasting_bars(case: Case) -> Array:
+    """Those that it would need without its zone's spill as well. Bars that ended with a spill would end that spill."""
+    bars = needed_bars(case)
+    return np.maximum(bars, needed_bars(case.unspilled())) if (case.ratio < -1).any() else bars
+
+
 def has_room(case: Case) -> Array:
     """Whether there is clearly room, whatever another device there may know of its batteries."""
     cases = case, case._replace(flows=case.flows.with_room(0 * case.ratio))
-    return np.maximum(*(abs(each.fed(case.ratio, case.vars_ratio)) for each in cases)) < _ROOMY
+    return np.maximum(*(abs(each.fed(case.ratio, case.vars_ratio)) for each in cases)) < ROOMY
 
 
 def bars_under_spill(case: Case) -> Array:
@@ -79,18 +94,17 @@ def _kw_bars(case: Case, ratio: Array, vars_ratio: Array, way: Array) -> Array:
     return np.c_[(RATIO_LIMIT - borne) * (borne < ratio), (RATIO_LIMIT + borne) * (borne > ratio)]
 
 
-def next_bars(case: Case, last: Array, step: Array) -> Array:
+def next_bars(case: Case, needed: Array, last: Array, step: Array) -> Array:
     """Moves from the `last` bars toward the needed ones, by at most that `step` of the vars. kW wait for the vars."""
-    bars = needed_bars(case)
-    most = np.maximum(last[:, VARS], _unused_vars(case)) + step[:, None]
+    bars, most = needed.copy(), np.maximum(last[:, VARS], _unused_vars(case)) + step[:, None]
     bars[:, KW] *= (bars[:, VARS] <= most).all(axis=1, keepdims=True)
     bars[:, VARS] = np.minimum(bars[:, VARS], most)
     return bars
 
 
-def steps_to_go(case: Case, step: Array) -> Array:
+def steps_to_go(case: Case, needed: Array, step: Array) -> Array:
     """How many steps it takes from no bars to the needed ones."""
-    return np.ceil((needed_bars(case)[:, VARS] - _unused_vars(case)).max(axis=1) / step).clip(1)
+    return np.ceil((needed[:, VARS] - _unused_vars(case)).max(axis=1) / step).clip(1)
 
 
 def _unused_vars(case: Case) -> Array:

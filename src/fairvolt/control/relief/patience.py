@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.control.batch.rows import RowState
-from fairvolt.control.relief.need import Case, next_bars, steps_to_go
+from fairvolt.control.relief.need import Case, lasting_bars, next_bars, steps_to_go
 from fairvolt.units import TICK_S, Array
 
 _RELIEVED_BY_S = 125
@@ -34,7 +34,7 @@ class Patience(RowState):
 
         So it also looks within the round.
         """
-        is_over = abs(case.fed(case.ratio, case.vars_ratio)) > case.allowed
+        is_over = np.any([abs(each.fed(each.ratio, each.vars_ratio)) > each.allowed for each in (case, case.unspilled())], 0)
         self._room_s[duties] += passed_s * ~is_over
 
     def bars(self, tick: int, duties: Array, case: Case, last: Array, round_s: Array, unseen_s: Array) -> Array:
@@ -43,12 +43,12 @@ class Patience(RowState):
         An overload may have been there for `unseen_s` before the estimates began.
         """
         step = round_s / (_RELIEVED_BY_S - 3 * round_s).clip(*_VARS_GONE_S)
-        bars = next_bars(case, last, step)
+        bars = next_bars(case, needed := lasting_bars(case), last, step)
         over_s = self._over_s[duties] + np.where(
             bars.any(axis=1), (round_s - self._room_s[duties]).clip(0), -_FORGOTTEN * round_s
         )
         self._room_s[duties] = 0
         self._over_s[duties] = over_s.clip(0, _RELIEVED_BY_S)
-        is_due = over_s + unseen_s + round_s * (2 + steps_to_go(case, step)) > _RELIEVED_BY_S
+        is_due = over_s + unseen_s + round_s * (2 + steps_to_go(case, needed, step)) > _RELIEVED_BY_S
         has_plan = (tick - self._begun_tick[duties]) * TICK_S > _WITHOUT_PLAN_S
         return bars * (has_plan & (is_due | last.any(axis=1)))[:, None]

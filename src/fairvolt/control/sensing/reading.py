@@ -66,6 +66,9 @@ class Swing(LaneState):
     beyond_knee: F32  # the share of `curtail` that goes on from there
     displaced: F32  # the share of the sun that all the vars take anyway, so that a spill does nothing up to there
     free_push: F32  # see `Displacement`
+    freed_pu: F32  # as in `LaneView`
+    freed_from: F32
+    freed_per_spill_pu: F32
 
     @inlined
     def take(self, other: "Swing") -> None:
@@ -73,14 +76,18 @@ class Swing(LaneState):
         self.inject, self.discharge = other.inject, other.discharge
         self.knee, self.beyond_knee = other.knee, other.beyond_knee
         self.displaced, self.free_push = other.displaced, other.free_push
+        self.freed_pu, self.freed_from = other.freed_pu, other.freed_from
+        self.freed_per_spill_pu = other.freed_per_spill_pu
 
     @inlined
     def follow_sun(self, curtail_in_full_sun: float, sun: float) -> None:
         self.curtail = curtail_in_full_sun * maximum(where(np.isnan(sun), _GUESSED_SUN, sun), _LEAST_SUN)
 
     @inlined
-    def derate_vars(self, lost_pu: float, least_share: float) -> None:
-        self.absorb = fmax(self.absorb - lost_pu, least_share * self.absorb)
+    def take_bars(self, view: LaneView, least_share: float) -> None:
+        """A full element moves the effect of the vars behind it from the headroom to a part of the spill."""
+        self.absorb = fmax(self.absorb - view.lost_swing_pu, least_share * self.absorb)
+        self.freed_pu, self.freed_from, self.freed_per_spill_pu = view.freed_pu, view.freed_from, view.freed_per_spill_pu
 
     @inlined
     def derate_spill(self, share: float) -> None:
@@ -90,13 +97,18 @@ class Swing(LaneState):
     def voltage_pu(self, u: float) -> float:
         head = clip(u, -1, 1)
         reserve = u - head + self._lost_to_knee(head - u)
-        return head * where(u > 0, self.inject, self.absorb) + reserve * where(u > 0, self.discharge, self.curtail)
+        moved_pu = head * where(u > 0, self.inject, self.absorb) + reserve * where(u > 0, self.discharge, self.curtail)
+        return moved_pu - clip((head - u - self.freed_from) * self.freed_per_spill_pu, 0, self.freed_pu)
 
     @inlined
     def ratio(self, moved_pu: float) -> float:
         headroom = where(moved_pu > 0, self.inject, self.absorb)
         head = clip(moved_pu / headroom, -1, 1)
-        reserve = (moved_pu - head * headroom) / where(moved_pu > 0, self.discharge, self.curtail)
+        reserve_pu = moved_pu - head * headroom
+        freed_share = self.freed_per_spill_pu / (self.freed_per_spill_pu + self.curtail)
+        freed_pu = (-reserve_pu - self.freed_from * self.curtail) * freed_share
+        reserve_pu += where(self.freed_pu > 0, clip(freed_pu, 0, self.freed_pu), 0)
+        reserve = reserve_pu / where(moved_pu > 0, self.discharge, self.curtail)
         return head + (reserve - self._lost_to_knee(-reserve) / self.beyond_knee)
 
     @inlined
@@ -166,6 +178,7 @@ class Reading(Meter):
     _before_pu: F32
     _last_applied: F32
     _shown: F32
+    _most_vars: F32  # the share that it may absorb. Margins go by what is given, and not by what its zone asks
     _helped_pu: F32  # by its zone, when its reading last changed
     _unmoved_s: F32  # since the reading should have
     _delay_s: F32
@@ -184,6 +197,7 @@ class Reading(Meter):
             swing.curtail, swing.absorb, swing.inject, swing.discharge = settings["swing_pu"].T
             swing.knee, swing.beyond_knee = settings["spill_knee"].T
         self.rerated = self.swing_multiple = self.v_pu = self.smooth_pu = self._last_pu = self._before_pu = 1
+        self._most_vars = 1
         self._delay_s = delay_s = settings["lag_s"] + settings["dead_s"]
         self._showing_rate = TICK_S / (delay_s + TICK_S)
         self._displacement.start(settings)
@@ -209,7 +223,7 @@ class Reading(Meter):
     @inlined
     def read(self, view: LaneView, applied: float, counts: bool) -> None:
         """`applied` is the ratio that this lane's inverter has reached. `add_margins` must follow."""
-        v_pu = view.v_pu
+        v_pu, self._most_vars = view.v_pu, 1 - view.barred_vars
         read_pu, opening = where(counts & np.isfinite(v_pu), clip(v_pu, 0, 2), 1.0), counts & ~self.seeing
         last_pu, before_pu = where(opening, read_pu, self._last_pu), where(opening, read_pu, self._before_pu)
         smooth_pu, self.seeing = where(opening, read_pu, self.smooth_pu), counts
@@ -243,7 +257,7 @@ class Reading(Meter):
             if side == HIGH:
                 push = self.swing.spent_push(push, sun)
                 shared_pu = minimum(shared_pu, self._lightest_strain_pu(sun, push))
-            margin_pu = _margin_pu(self._margin_terms_pu[side], shared_pu, sun, push)
+            margin_pu = self._margin_pu(side, self._margin_terms_pu[side], shared_pu, sun, push)
             margin_pu -= self._overrated_pu * (side == HIGH)
             self.own_strain_pu[side] = strain_pu + shift_pu
             self.strain_pu[side] = single(strain_pu + maximum(margin_pu, 0) * self.seeing) + shift_pu
@@ -252,7 +266,7 @@ class Reading(Meter):
     def weigh_output(self, view: LaneView) -> None:
         """A margin counts on what its own inverter does to its meter. That may be cut, full, dim or re-entering."""
         terms_pu, push = self._own_lift_pu, self.swing.spent_push(-self._shown, view.sun)
-        foreseen_pu = terms_pu[2] * fmax(view.sun, 0) + pushed_pu(terms_pu[3], terms_pu[4], push)
+        foreseen_pu = terms_pu[2] * fmax(view.sun, 0) + self._pushed_pu(HIGH, terms_pu[3], terms_pu[4], push)
         lifted_pu = terms_pu[0] * view.p_kw + terms_pu[1] * view.q_kvar
         overrated_pu = (lifted_pu - foreseen_pu) * (1 + self._margin_terms_pu[HIGH, 1])
         self._overrated_pu = where(np.isfinite(overrated_pu), overrated_pu, 0.0)
@@ -270,7 +284,7 @@ class Reading(Meter):
     @inlined
     def _lightest_strain_pu(self, sun: float, push: float) -> float:
         terms_pu = self._lightest_terms_pu
-        return terms_pu[0] + terms_pu[1] * fmax(sun, 0) + pushed_pu(terms_pu[2], terms_pu[3], push)
+        return terms_pu[0] + terms_pu[1] * fmax(sun, 0) + self._pushed_pu(HIGH, terms_pu[2], terms_pu[3], push)
 
     @inlined
     def _find_stuck(self, repeated: bool, applied: float) -> None:
@@ -280,8 +294,10 @@ class Reading(Meter):
         self._shown = shown * (abs(shown) > 1e-6)  # subnormal numbers are slow
         helped_pu = self.swing.voltage_pu(self._shown)
         fine = (self.poll_s < 1.5 * TICK_S) & (self.resolution_pu < 1e-4)
-        stuck = repeated & fine & (self.stuck | self._noisy | (abs(applied - self._last_applied) > 0.01))
-        self._helped_pu = where(repeated, self._helped_pu, helped_pu)
+        is_given = maximum(applied, -1) >= -self._most_vars  # or else its ratio may move with nothing to show
+        is_moving = (abs(applied - self._last_applied) > 0.01) & is_given
+        stuck = repeated & fine & (self.stuck | self._noisy | is_moving)
+        self._helped_pu = where(repeated & is_given, self._helped_pu, helped_pu)
         moved = abs(helped_pu - self._helped_pu) > _TELLING_PU + _TELLING_STEPS * self.resolution_pu
         self._unmoved_s = (self._unmoved_s + TICK_S) * (repeated & self.seeing & (moved | (self._unmoved_s > 0)))
         self.stuck = stuck | (self._unmoved_s > 2 * (self._delay_s + self.poll_s))
@@ -293,7 +309,7 @@ class Reading(Meter):
         `raised_pu` is what a raise of the ward's rating adds to its high one in full sun.
         """
         own_pu, push = direction_of(side) * (1 - self.smooth_pu), direction_of(side) * self._shown
-        margin_pu = _margin_pu(self._ward_terms_pu[side], own_pu, sun, push)
+        margin_pu = self._margin_pu(side, self._ward_terms_pu[side], own_pu, sun, push)
         if side == HIGH:
             margin_pu += raised_pu * fmax(sun, 0) + self._ward_terms_pu[HIGH, 4] * self._unasked_spill(sun)
         return self.own_strain_pu[side] + minimum(margin_pu, most_ward_margin_pu(side))
@@ -306,7 +322,7 @@ class Reading(Meter):
     @inlined
     def low_margin_pu(self, terms_pu: Array, sun: float) -> float:
         """How far below its own bus the one with these terms is."""
-        return _margin_pu(terms_pu, 1 - self.smooth_pu, sun, self._shown)
+        return self._margin_pu(LOW, terms_pu, 1 - self.smooth_pu, sun, self._shown)
 
     @inlined
     def ward_per_reserve_pu(self) -> float:
@@ -315,7 +331,7 @@ class Reading(Meter):
     @inlined
     def far_strain_pu(self, terms_pu: Array, sun: float) -> float:
         """The strain of a dead roof whose high margin has these terms."""
-        margin_pu = _margin_pu(terms_pu, self.smooth_pu - 1, sun, -self._shown)
+        margin_pu = self._margin_pu(HIGH, terms_pu, self.smooth_pu - 1, sun, -self._shown)
         margin_pu += terms_pu[4] * self._unasked_spill(sun)
         return self.own_strain_pu[HIGH] + minimum(margin_pu, _MOST_HIGH_WARD_PU)
 
@@ -327,20 +343,26 @@ class Reading(Meter):
     @inlined
     def bare_strain_pu(self, terms_pu: Array, sun: float, has_housemate: bool, raised: float) -> float:
         """The strain of a dead roof with no curve, whose `bare_margin_pu` those are."""
-        margin_pu = _margin_pu(terms_pu, self.smooth_pu - 1, sun, -self._shown)
-        margin_pu += pushed_pu(terms_pu[5], terms_pu[6], -self._shown) * has_housemate
+        margin_pu = self._margin_pu(HIGH, terms_pu, self.smooth_pu - 1, sun, -self._shown)
+        margin_pu += self._pushed_pu(HIGH, terms_pu[5], terms_pu[6], -self._shown) * has_housemate
         # Its own panels lift it by its lead in the sun, and by what this lane's lift this one, which a spill undoes.
         margin_pu += raised * maximum(terms_pu[2] + terms_pu[4], 0) * fmax(sun, 0)
         return self.own_strain_pu[HIGH] + minimum(margin_pu, _MOST_HIGH_WARD_PU)
+
+    @inlined
+    def _margin_pu(self, side: int, terms_pu: Array, strain_pu: float, sun: float, push: float) -> float:
+        """What a commissioned margin comes to at this push."""
+        base, per_strain, per_sun = terms_pu[0], terms_pu[1], terms_pu[2]
+        by_push_pu = self._pushed_pu(side, terms_pu[3], terms_pu[4], push)
+        return base + per_strain * strain_pu + per_sun * fmax(sun, 0) + by_push_pu
+
+    @inlined
+    def _pushed_pu(self, side: int, per_head: float, per_reserve: float, push: float) -> float:
+        head = clip(push, -1, 1)
+        given = where(side == HIGH, minimum(head, self._most_vars), maximum(head, -self._most_vars))
+        return pushed_pu(per_head, per_reserve, push) + per_head * (given - head)
 
 
 @inlined
 def pushed_pu(per_head: float, per_reserve: float, push: float) -> float:
     return per_head * clip(push, -1, 1) + per_reserve * maximum(push - 1, 0)
-
-
-@inlined
-def _margin_pu(terms_pu: Array, strain_pu: float, sun: float, push: float) -> float:
-    """What a commissioned margin comes to at this push."""
-    base, per_strain, per_sun, per_head, per_reserve = terms_pu[0], terms_pu[1], terms_pu[2], terms_pu[3], terms_pu[4]
-    return base + per_strain * strain_pu + per_sun * fmax(sun, 0) + pushed_pu(per_head, per_reserve, push)
