@@ -223,7 +223,7 @@ class Reading(Meter):
     @inlined
     def read(self, view: LaneView, applied: float, counts: bool) -> None:
         """`applied` is the ratio that this lane's inverter has reached. `add_margins` must follow."""
-        v_pu, self._most_vars = view.v_pu, 1 - view.barred_vars
+        v_pu = view.v_pu
         read_pu, opening = where(counts & np.isfinite(v_pu), clip(v_pu, 0, 2), 1.0), counts & ~self.seeing
         last_pu, before_pu = where(opening, read_pu, self._last_pu), where(opening, read_pu, self._before_pu)
         smooth_pu, self.seeing = where(opening, read_pu, self.smooth_pu), counts
@@ -245,6 +245,11 @@ class Reading(Meter):
         swing.discharge = first.discharge * times
         swing.follow_sun(first.curtail * times, sun)
         swing.displaced, swing.free_push = self._displacement.share(sun, single(1)), self._displacement.free_push(sun)
+
+    @inlined
+    def take_bars(self, view: LaneView, least_share: float) -> None:
+        self._most_vars = 1 - view.barred_vars
+        self.swing.take_bars(view, least_share)
 
     @inlined
     def add_margins(self, sun: float, applied: float, lone_pu: float = 0) -> None:

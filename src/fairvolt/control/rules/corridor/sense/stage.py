@@ -196,7 +196,7 @@ class Sense(LaneState):
         # Its own roof may be under a cloud while its zone is not. It would then underrate the swing, and ring.
         self._brightest = fmax(self._brightest * (1 - TICK_S / _SUN_MEMORY_S), view.sun * self._recalls_sun)
         self._sensed.measured.follow_sun(where(self._recalls_sun, (view.sun + self._brightest) / 2, view.sun))
-        self._sensed.measured.swing.take_bars(view, LEAST_SWING_SHARE)
+        self._sensed.measured.take_bars(view, LEAST_SWING_SHARE)
 
     @inlined
     def _add_margins(self, view: LaneView, prior: Prior, applied: float) -> None:
