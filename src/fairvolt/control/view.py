@@ -25,6 +25,8 @@ class LaneView(Lane):
     reach: LaneReach
     resuming: Flag
     held_ratio: F32
+    curves_spill: F32  # the share of its sun that its inverter's own curves took before it took over,
+    curves_share: F32  # and how much of that is still in its command
     retired: Flag
     still_reads: Flag  # it is retired, but its meter shows the grid
     job_kw: F32

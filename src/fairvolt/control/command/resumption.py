@@ -47,10 +47,20 @@ class Resumption(LaneState):
     @inlined
     def with_own_curves(self, kw: float, kvar: float, seen: Measured, passed_s: float) -> tuple[float, float]:
         """Those gave most where the voltage was worst, which no common ratio does. So that fades as a cloud would."""
-        share = minimum(self._fading_s / (_HANDOVER_S - HOLD_S), 1) * (self._own_kvar * (1 - seen.v_pu) > 0)
+        share = self._unfaded(seen)
         self._fading_s = maximum(self._fading_s - passed_s, 0)
         more_kw, more_kvar = minimum(self._own_kw - kw, 0) * (self._own_kw < 0), self._own_kvar - kvar
         return kw + share * more_kw, kvar + share * more_kvar * (more_kvar * self._own_kvar > 0)
+
+    @inlined
+    def curves_spill(self, seen: Measured, sun_kw: float) -> tuple[float, float]:
+        """The share of that sun that they took, and how much of it `with_own_curves` still keeps."""
+        spill = clip(-self._own_kw / maximum(sun_kw, _TINY), 0, 1)
+        return spill, self._unfaded(seen) * ((spill > 0) & ~self._is_left_to_them)
+
+    @inlined
+    def _unfaded(self, seen: Measured) -> float:
+        return minimum(self._fading_s / (_HANDOVER_S - HOLD_S), 1) * (self._own_kvar * (1 - seen.v_pu) > 0)
 
     @inlined
     def may_hold(self) -> bool:

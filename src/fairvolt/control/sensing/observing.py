@@ -123,6 +123,7 @@ def _fill_view(device: Device, memory: Memory, view: LaneView, tick: Tick, stand
     seen, is_sensor = device.seen, device.kind == SENSOR
     seen.read_kw, seen.p_kw = where(is_sensor, 0.0, seen.read_kw), where(is_sensor, 0.0, seen.p_kw)
     seen.q_kvar = where(is_sensor, 0.0, seen.q_kvar)
+    view.curves_spill, view.curves_share = memory.resumption.curves_spill(seen, reach.absorb_limit_kw)
     view.paused = tick.idle[row] == _PAUSED
     view.scale, view.idle = where(device.member, scale, 1.0), ~is_free | (device.member & (scale == 0))
     view.charge_drift = np.float32(soc - device.soc_target) * (device.recharges & is_free)
