@@ -266,8 +266,7 @@ class Needs(NamedTuple):
     @inlined
     def foreseen_loss_pu(self) -> float:
         """To a full wire's bars. Where the zone's vars wind taps up, more of them ahead of time would only do that."""
-        is_spent = self.helped(HIGH) > _NEARLY_SPENT
-        return self.own.coming_pu * (self.terms.claims_for_drift | self.terms.left_to_push | is_spent)
+        return self.own.coming_pu * (self.terms.claims_for_drift | self.terms.left_to_push)
 
     @inlined
     def drooped_pu(self, crossing_s: float) -> float:
