@@ -95,10 +95,11 @@ def test_a_restart_of_the_whole_court_does_not_begin_the_150_seconds_anew(tmp_pa
 
 
 def test_in_silence_each_holds_back_by_its_own_estimate(tmp_path):
-    world = village(tmp_path, kva=24.6)
-    run = play(replace(world, source_pu=1.04), 170, [{"at_s": 1, "kind": "silence"}])
+    world, events = replace(village(tmp_path, kva=24.6), source_pu=1.04), [{"at_s": 1, "kind": "silence"}]
+    run, unrelieved = play(world, 170, events), commission(world)
     assert "overloaded" not in run.summary["promises"]["harm"]["counts"]
-    assert loading(run, 10) > 1.01 > loading(run, 165)
+    unrelieved.settings["bottleneck"] = NOBODY
+    assert loading(play(world, 11, events, fleet=unrelieved), 10) > 1.01 > max(loading(run, 20), loading(run, 165))
 
 
 def test_one_that_the_sun_fills_gets_a_small_spill_for_the_voltage_that_control_takes(tmp_path):

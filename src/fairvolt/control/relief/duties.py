@@ -30,7 +30,9 @@ class Duties:
     def estimated(self, duties: Array, seen: Seen) -> Case:
         """One roof's sun says little of a trunk's, so a trunk goes by the sun of the roofs around."""
         sun = np.where(self.is_trunk[duties] & ~np.isnan(seen.sun_around), seen.sun_around, seen.sun)
-        return estimated(taken(self.own, duties), Flows.of(self.flows[duties]), seen._replace(sun=sun), self.vars_pu[duties])
+        return estimated(
+            taken(self.own, duties), Flows.of(self.flows[duties]), seen._replace(sun=sun), self.vars_pu[duties]
+        )
 
     def measured(self, duties: Array, seen: Seen, bars: Array) -> Case:
         return measured(taken(self.own, duties), Flows.of(self.flows[duties]), seen, bars)

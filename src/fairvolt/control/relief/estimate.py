@@ -50,7 +50,9 @@ def estimated(own: Array, flows: Flows, seen: Seen, vars_pu: Array | float = 0.0
     unaided_pu = np.maximum(v_pu + lowered_pu * ~is_held, flows.unaided_pu * (is_held | own["has_members"]))
     unaided = flows.unaided_loading(sun, v_pu, unaided_pu)
     allowed = np.maximum(unaided + _ADDED_WHEN_FULL, FULL)
-    return Case(flows, sun, v_pu, seen.ratio, seen.ratio.clip(-1, 1), allowed, np.zeros(len(own), complex), vars_pu, given)
+    return Case(
+        flows, sun, v_pu, seen.ratio, seen.ratio.clip(-1, 1), allowed, np.zeros(len(own), complex), vars_pu, given
+    )
 
 
 def measured(own: Array, flows: Flows, seen: Seen, bars: Array) -> Case:

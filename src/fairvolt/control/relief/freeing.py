@@ -15,7 +15,9 @@ from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, Array
 _FROM = 0.5
 _LEAST_SPAN = 0.05
 _OWN_FROM = 0.5
-_CREDITED = 0.7  # of a spill's swing, by a plan that asks whether it could do without. These vars go with it for certain
+_CREDITED = (
+    0.7  # of a spill's swing, by a plan that asks whether it could do without. These vars go with it for certain
+)
 
 
 class Freeing(NamedTuple):

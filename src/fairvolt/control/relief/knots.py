@@ -52,7 +52,9 @@ class Knots(RowState):
 
     def have_lately_ended(self, duties: Array) -> Array:
         """Whether it has no bars, but a silence since its last ones would still have kept those."""
-        return np.asarray((self._unbarred_rounds[duties] <= _HELD_ROUNDS) & ~self._bars[duties, _BEGUN:].any(axis=(1, 2)))
+        return np.asarray(
+            (self._unbarred_rounds[duties] <= _HELD_ROUNDS) & ~self._bars[duties, _BEGUN:].any(axis=(1, 2))
+        )
 
     def is_caught_up(self) -> Array:
         """Whether it has seen two whole rounds, in which it would have heard of any bars and taken them up."""

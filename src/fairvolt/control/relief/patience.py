@@ -34,7 +34,9 @@ class Patience(RowState):
 
         So it also looks within the round.
         """
-        is_over = np.any([abs(each.fed(each.ratio, each.vars_ratio)) > each.allowed for each in (case, case.unspilled())], 0)
+        is_over = np.any(
+            [abs(each.fed(each.ratio, each.vars_ratio)) > each.allowed for each in (case, case.unspilled())], 0
+        )
         self._room_s[duties] += passed_s * ~is_over
 
     def bars(self, tick: int, duties: Array, case: Case, last: Array, round_s: Array, unseen_s: Array) -> Array:

@@ -87,7 +87,11 @@ class Swing(LaneState):
     def take_bars(self, view: LaneView, least_share: float) -> None:
         """A full element moves the effect of the vars behind it from the headroom to a part of the spill."""
         self.absorb = fmax(self.absorb - view.lost_swing_pu, least_share * self.absorb)
-        self.freed_pu, self.freed_from, self.freed_per_spill_pu = view.freed_pu, view.freed_from, view.freed_per_spill_pu
+        self.freed_pu, self.freed_from, self.freed_per_spill_pu = (
+            view.freed_pu,
+            view.freed_from,
+            view.freed_per_spill_pu,
+        )
 
     @inlined
     def derate_spill(self, share: float) -> None:

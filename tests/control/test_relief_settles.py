@@ -1,0 +1,64 @@
+"""In steady weather, what a device gives under bars is a fixed function of its ratio, and its zone's plan knows it."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from known_faults import assert_kept
+from rigs.runs.road import road
+from rigs.runs.village import BATTERY, CAN, village
+from rigs.runs.zone_runs import play
+
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.relief.bars import ABSORBING, kw_within, vars_within
+from fairvolt.control.relief.duties import Duties
+from fairvolt.control.relief.estimate import Seen
+from fairvolt.control.relief.freeing import Freeing
+from fairvolt.control.relief.need import lasting_bars
+from fairvolt.units import KVAR_SHARE
+
+
+def assert_still(run):
+    assert (np.ptp(run.p_kw, axis=0) / run.world.devices.kw).max() < 0.06 and run.in_band
+
+
+@pytest.mark.parametrize("seed", [108, 123])
+def test_a_road_that_needs_no_help_comes_to_rest_with_nearly_all_its_sun(tmp_path, seed):
+    run = play(road(tmp_path, seed), 220, hosts=1, every_ticks=10)
+    assert_kept(run.summary)
+    assert_still(run[140:])
+    assert run.summary["no_control"]["out_of_band_bus_s"] == 0 and run.ratio.min() > -1.03
+
+
+@pytest.mark.parametrize("seed", [111, 121])
+def test_a_road_that_needs_its_barred_vars_comes_to_rest_in_a_spill(tmp_path, seed):
+    run = play(road(tmp_path, seed), 260, hosts=1, every_ticks=10)
+    assert_kept(run.summary)
+    assert_still(run[180:])
+    assert run[180:].ratio.min() < -1.05
+
+
+@pytest.mark.parametrize(("seed", "at_s"), [(202, 102), (203, 40), (206, 10)])
+def test_a_silent_road_holds_still_and_overloads_nothing(tmp_path, seed, at_s):
+    assert_kept(play(road(tmp_path, seed), 180, [{"at_s": at_s, "kind": "silence"}], hosts=1).summary)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_spill_frees_the_vars_gradually_and_never_more_than_fit(tmp_path, seed):
+    table, ratio = Duties(commission(road(tmp_path, seed)).settings), np.linspace(-1, -2, 201)
+    duty, one = np.zeros(len(ratio), int), np.ones(len(ratio))
+    kvar = -KVAR_SHARE * table.own["kva"][duty]
+    case = table.estimated(duty, Seen(ratio, one > 0, one, one, 1.03 * one, 0 * one, kvar, 0 * one))
+    bars = np.tile(lasting_bars(case)[0], (len(ratio), 1))
+    assert (lasting_bars(case)[:, ABSORBING] > 0.1).all()
+    bars[:, ABSORBING] -= Freeing.of(case, bars).by_zone(case)
+    given = vars_within(bars, -one)
+    assert np.diff(given).min() > -0.11 and np.diff(given).max() <= 0 and given[-1] == -1
+    assert (abs(case.fed(kw_within(bars, ratio), given)) < case.allowed[0] + 0.005).all()
+
+
+def test_a_battery_that_missed_the_end_of_its_bars_is_told_again(tmp_path):
+    world = replace(village(tmp_path, [CAN], ridge_km=1, load_kw=29, more=BATTERY.format(80)), solar=0.0, load=1.0)
+    lost = [{"at_s": 60, "kind": "radio", "loss": 1}, {"at_s": 66, "kind": "radio", "loss": 0.2}]
+    run = play(world, 85, [{"at_s": 60, "kind": "load", "to": 0.1}, *lost])
+    assert run[55:60].p_kw[:, 3].min() > 3 and run[80:].p_kw[:, 3].max() < 0.2
