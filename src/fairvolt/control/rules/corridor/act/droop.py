@@ -196,7 +196,7 @@ class Droop(LaneState):
 
     @inlined
     def _follow_curve(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> float:
-        """It moves there from what it was doing."""
+        """It moves there from what it was doing, and through a lapse only if that does its bus harm."""
         silent_s, base, common = view.silent_s, self._base, conduct.common
         free = voltage.swing.free_push  # a curve cannot tell whether any bus needs the sun that more would take
         if silent_s >= LAPSE_S and not -free <= base <= 1:  # the rest goes only as the bus has slack
@@ -212,9 +212,7 @@ class Droop(LaneState):
             # A slow inverter is long in coming back, so it keeps help that its bus can use through a longer lapse.
             useful = (voltage.worst_pu() > self.curve.foot_pu) & (abs(base - common) < _KEPT_TO_PLAN)
             still |= useful & self.curve.slow & (silent_s < 2 * LAPSE_S)
-        # An idle zone is quiet until it is asked. And until a lapse is over, a push or the reserve is not the curve's.
-        is_pushed = (self.state != RESTING) | (voltage.worst_pu() > PRESSED_PU) | (base < -free) | (base > 1)
-        if not (still or (lapsing and (base == 0 or is_pushed))):
+        if not (lapsing or still):
             base = moved
         return base * ((abs(base) > 0.002) & view.member & (base * (1 - view.v_pu) > 0))
 
