@@ -8,7 +8,7 @@ from fairvolt.control.relief.flows import Flows
 from fairvolt.control.relief.knots import SHORTEST_ROUND_S
 from fairvolt.control.relief.need import Case
 from fairvolt.control.settings import NOBODY, Duty
-from fairvolt.units import Array
+from fairvolt.units import RATIO_LIMIT, Array
 
 
 class Duties:
@@ -27,12 +27,16 @@ class Duties:
         self.names = [*zip(self.own["id"].tolist(), self.own["zone"].tolist(), self.element.tolist(), strict=True)]
         self.named = {name: duty for duty, name in enumerate(self.names)}
 
-    def estimated(self, duties: Array, seen: Seen) -> Case:
+    def estimated(self, duties: Array, seen: Seen, is_alone: Array | bool = False) -> Case:
         """One roof's sun says little of a trunk's, so a trunk goes by the sun of the roofs around."""
         sun = np.where(self.is_trunk[duties] & ~np.isnan(seen.sun_around), seen.sun_around, seen.sun)
-        return estimated(
+        case = estimated(
             taken(self.own, duties), Flows.of(self.flows[duties]), seen._replace(sun=sun), self.vars_pu[duties]
         )
+        # A trunk's bars follow its zone's spill round by round, since keeping them through it fills the air.
+        by_rounds = self.is_trunk[duties] & np.logical_not(is_alone)
+        # Bars that a device works out alone take effect at once, so they must allow for what they do to its voltage.
+        return case._replace(vars_pu=case.vars_pu * is_alone, least_ratio=np.where(by_rounds, -RATIO_LIMIT, -1))
 
     def measured(self, duties: Array, seen: Seen, bars: Array) -> Case:
         return measured(taken(self.own, duties), Flows.of(self.flows[duties]), seen, bars)

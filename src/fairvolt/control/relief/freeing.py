@@ -38,7 +38,7 @@ class Freeing(NamedTuple):
         excess_kw = case.sun * (flows.roofs + flows.unboxed_roofs) - flows.load - fitting_kw
         last = (excess_kw / (case.sun * flows.roofs).clip(1e-6)).clip(0, 1)
         first = np.maximum(barred_spill, _FROM * last)
-        can = (fitting_kw > 0) & (last < 1) & (barred.real > 0) & (bars[:, DRAWING] == 0)
+        can = (fitting_kw > 0) & (last < 1) & (barred.real > 0) & (bars[:, DRAWING] == 0) & (case.least_ratio == -1)
         return cls(bars[:, ABSORBING] * can, first * can, (last - first).clip(_LEAST_SPAN))
 
     def by_zone(self, case: Case) -> Array:

@@ -165,7 +165,7 @@ class Relief:
         (freed, lent), freeing = np.zeros((2, len(duties))), np.zeros((3, len(duties)))
         if len(at := np.flatnonzero(table.has_no_meter[duties] | (alone > 0))):
             seen = self._seen(estimating := duties[at], batch)
-            case, is_unmetered = table.estimated(estimating, seen), table.has_no_meter[estimating]
+            case, is_unmetered = table.estimated(estimating, seen, alone[at] > 0), table.has_no_meter[estimating]
             common = case.spilling_at_most(batch.common_ratio(table.rows[estimating]))
             is_roomy = has_room(common)
             # A cloud makes room far sooner than the next claims could say so.

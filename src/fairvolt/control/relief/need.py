@@ -26,6 +26,7 @@ class Case(NamedTuple):
     unmodelled: Array  # what a meter shows beyond `Flows.fed`
     vars_pu: Array | float = 0.0  # how far all those devices' vars move the voltage,
     given_vars: Array | float = 0.0  # and the ratio of them that was given at `v_pu`
+    least_ratio: Array | float = -1.0  # that its bars go by
 
     def fed(self, kw_ratio: Array, vars_ratio: Array) -> Array:
         """As a share of the rating at this voltage."""
@@ -33,10 +34,10 @@ class Case(NamedTuple):
         return (self.flows.fed(self.sun, self.v_pu, kw_ratio, vars_ratio) + self.unmodelled) / v_pu
 
     def unspilled(self) -> "Case":
-        return self._replace(ratio=self.ratio.clip(-1))
+        return self._replace(ratio=self.ratio.clip(self.least_ratio))
 
     def spilling_at_most(self, ratio: Array) -> "Case":
-        return self._replace(ratio=np.maximum(self.ratio, ratio.clip(max=-1)))
+        return self._replace(ratio=np.maximum(self.ratio, ratio.clip(max=self.least_ratio)))
 
     def fed_within(self, bars: Array) -> Array:
         return self.fed(kw_within(bars, self.ratio), vars_within(bars, self.vars_ratio))

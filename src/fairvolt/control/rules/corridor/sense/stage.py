@@ -208,9 +208,9 @@ class Sense(LaneState):
         self._sensed.measured.add_margins(view.sun, at_home, lone_pu)
         self._sensed.measured.derate_spill_for_margin(-prior.reached, LEAST_SWING_SHARE)
         self._sensed.measured.strain_pu[HIGH] += view.lent_pu  # or its zone would never take over
-        # Nor would it ask for what its inverter's own curves are still doing, which is about to fade.
+        # Nor would it ask for the spill that its inverter's own curves still give, which is about to fade.
         swing = self._sensed.measured.swing
-        by_curves_pu = swing.voltage_pu(prior.reached) - swing.voltage_pu(-1 - view.curves_spill)
+        by_curves_pu = swing.voltage_pu(minimum(prior.reached, -1)) - swing.voltage_pu(-1 - view.curves_spill)
         self._sensed.measured.strain_pu[HIGH] += view.curves_share * fmax(by_curves_pu, 0)
 
     @inlined
