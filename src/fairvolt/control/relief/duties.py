@@ -35,8 +35,9 @@ class Duties:
         )
         # A trunk's bars follow its zone's spill round by round, since keeping them through it fills the air.
         by_rounds = self.is_trunk[duties] & np.logical_not(is_alone)
-        # Bars that a device works out alone take effect at once, so they must allow for what they do to its voltage.
-        return case._replace(vars_pu=case.vars_pu * is_alone, least_ratio=np.where(by_rounds, -RATIO_LIMIT, -1))
+        # Bars allow for what they do to the voltage, unless rounds or member taps will see to that.
+        vars_pu = case.vars_pu * (is_alone | ~(by_rounds | self.own["has_members"][duties]))
+        return case._replace(vars_pu=vars_pu, least_ratio=np.where(by_rounds, -RATIO_LIMIT, -1))
 
     def measured(self, duties: Array, seen: Seen, bars: Array) -> Case:
         return measured(taken(self.own, duties), Flows.of(self.flows[duties]), seen, bars)
