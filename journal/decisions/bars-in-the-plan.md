@@ -15,7 +15,7 @@ In pairs under one audit. The roads, from seed 1000 and 2000, guided no choice b
 
 | from before to after | pairs | swing by over 10% | break a promise | break voltage | bus-seconds out | kWh curtailed |
 |---|---|---|---|---|---|---|
-| steady roads, 400 s | 36 | 20 to 2 | 12 to 4 | 0 to 0 | 87 to 96 | 31 to 28 |
+| steady roads, 400 s | 36 | 20 to 2 | 12 to 7 | 0 to 0 | 87 to 93 | 31 to 28 |
 | roads that fall silent, 220 s | 30 | | 30 to 8 | 0 to 0 | 183 to 214 | 9 to 20 |
 | J1, 260 s | 18 | | 18 to 18 | 11 to 12 | 35,812 to 34,434 | 55 to 70 |
 | ckt7, 260 s | 6 | | 6 to 6 | 2 to 2 | 438 to 459 | 131 to 136 |
@@ -42,7 +42,7 @@ The first option loses half as much sun. But the audit asks whether a bus would 
 
 - **A device's own spill frees vars as its zone's does.** Silent roads rang: voltage broke in 5 of 24, and in none without. On J1 it made no difference.
 - **Asking ahead for coming bars once the zone's vars are spent.** One road went from 26 unfair ticks to 15, another from 1 to 11, and seed 442071 from 44 to 59.
-- **Agreed claims that allow for what the vars do to the voltage.** Seed 407015 went from 77 unfair ticks to 118. Only a silent device does that now.
+- **All claims allow for what the vars do to the voltage.** Seed 407015, with member taps, went from 77 unfair ticks to 118. With only silent devices doing so, 9500104 went from 75 pushed bus-ticks to 86, and 4 of the 36 roads broke a promise. Both seeds are chaotic. Now services with no member taps do it too. The last three rows of the results were measured just before that step.
 - **Bars that last through a spill on a trunk.** The IEEE 123 with members took 50% of the air, against 46% without. So a trunk's bars follow the spill by rounds, as before.
 
 ## Still open
