@@ -94,3 +94,21 @@ def test_its_own_name_is_bad_input_only_if_a_name_server_says_so(names, code, er
     names["own.invalid"] = failing(code)
     with pytest.raises(error, match=r"own\.invalid"):
         Endpoint(0, ("own.invalid", 0), keyring_of(0))
+
+
+def test_a_thousand_names_take_only_a_few_threads(monkeypatch):
+    may_answer, threads, found = threading.Event(), set(), {}
+
+    def resolve(address, _):
+        threads.add(threading.get_ident())
+        may_answer.wait(60)
+        return address
+
+    monkeypatch.setattr(lookups, "resolve", resolve)
+    looking = lookups.Lookups(socket.AF_INET, lambda: None)
+    for number in range(1000):
+        looking.begin(number, ("peer", number), lambda: False)
+    may_answer.set()
+    until(lambda: found.update(looking.found()) or len(found) == 1000)
+    assert found == {number: ("peer", number) for number in range(1000)}
+    assert len(threads) <= lookups.MOST_THREADS

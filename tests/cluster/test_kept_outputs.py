@@ -6,6 +6,7 @@ from rigs.drills.grid_schedules import GRID, Schedule
 
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.grid import nameplates
+from fairvolt.grid.motion import as_table
 from fairvolt.units import BATTERY, TICKS_PER_S
 
 
@@ -34,7 +35,7 @@ def test_batteries_keep_their_charge_when_their_host_shares_the_lost_disk(tmp_pa
 
 
 def set_points(world):
-    return np.abs(world.machines[GRID].part.motion()["motion0"]["set_point"]).sum()
+    return np.abs(world.machines[GRID].part.motion()["motion0.set_point"]).sum()
 
 
 @pytest.mark.parametrize(("ahead_s", "is_kept"), [(0, True), (1, True), (3, False)])
@@ -56,7 +57,7 @@ def test_a_start_on_an_old_disk_shows_no_command_and_no_power(tmp_path):
         world._crash(GRID, 1)
         old = nameplates.load(path := tmp_path / str(GRID) / nameplates.FILE_NAME)
         old.memory["0.terminals.curve"][:] = 1
-        assert old.memory["motion0"]["set_point"].any()
+        assert old.memory["motion0.set_point"].any()
         world._wait(10 * TICKS_PER_S)
         world._crash(GRID, 1)
         nameplates.save(path, old)
@@ -92,8 +93,19 @@ def test_a_controller_begins_from_the_output_again_if_its_first_command_went_uns
         world.loss = 0
         world._crash(GRID, 1)
         saved = nameplates.load(path := tmp_path / str(GRID) / nameplates.FILE_NAME)
-        saved.memory["motion0"]["epoch"][0] -= 1
+        saved.memory["motion0.epoch"][0] -= 1
         nameplates.save(path, saved)
         world._settle()
         has_risen = world.machines[GRID].part.state(0).nameplates["epoch"] > saved.nameplates["epoch"]
         assert np.flatnonzero(has_risen).tolist() == [0]
+
+
+def test_motion_that_an_earlier_release_saved_as_a_table_is_gone_on_from(tmp_path):
+    with (world := Schedule(0, tmp_path, hosts=3))._started():
+        world._crash(GRID, 1)
+        saved = nameplates.load(path := tmp_path / str(GRID) / nameplates.FILE_NAME)
+        columns = {key[8:]: saved.memory.pop(key) for key in [*saved.memory] if key.startswith("motion0.")}
+        saved.memory["motion0"] = as_table(columns)
+        nameplates.save(path, saved)
+        world._step()
+        assert set_points(world) > 0

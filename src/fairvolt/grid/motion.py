@@ -48,9 +48,12 @@ def _powers(motion: Motion, unit: str) -> list[Array]:
     return halves + [values for name, values in motion.items() if name.endswith(f"_{unit}")]
 
 
-def as_table(ids: Array, motion: Motion) -> Array:
-    columns = {"device": ids} | {name: values.T for name, values in motion.items()}
-    table = np.empty(len(ids), [(name, column.dtype, column.shape[1:]) for name, column in columns.items()])
+def as_table(motion: Motion) -> Array:
+    """One of the columns is `device`."""
+    columns = {name: values.T for name, values in motion.items()}
+    table = np.empty(
+        len(motion["device"]), [(name, column.dtype, column.shape[1:]) for name, column in columns.items()]
+    )
     for name, column in columns.items():
         table[name] = column
     return table

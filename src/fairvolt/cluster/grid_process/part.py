@@ -9,6 +9,7 @@ import numpy as np
 from fairvolt.cluster.grid_process.arrivals import Arrivals
 from fairvolt.grid.block import Block
 from fairvolt.grid.lasting import Memory, recall, remembered
+from fairvolt.grid.motion import Motion, as_table
 from fairvolt.grid.nameplates import Saved
 from fairvolt.grid.simulator import Grid
 from fairvolt.scenario.join import Join, with_device
@@ -83,13 +84,18 @@ class Part:
             recall(grid, saved.memory, f"{number}.")
 
     def motion(self) -> Memory:
-        """It is joined into few tables, since each further array slows the save."""
-        tables = [grid.motion() for grid in self._grids.values()]
-        kinds = dict.fromkeys(table.dtype for table in tables)
-        return {f"{_MOTION}{n}": _joined([t for t in tables if t.dtype == kind]) for n, kind in enumerate(kinds)}
+        """Regions of one kind share their columns, since each further array slows the save."""
+        kinds: dict[tuple, list[Motion]] = {}
+        for columns in (grid.motion_columns() for grid in self._grids.values()):
+            kinds.setdefault(tuple((name, each.shape[:-1]) for name, each in columns.items()), []).append(columns)
+        return {
+            f"{_MOTION}{number}.{name}": np.concatenate([columns[name] for columns in alike], axis=-1)
+            for number, alike in enumerate(kinds.values())
+            for name in alike[0]
+        }
 
     def go_on_from(self, saved: Saved) -> None:
-        if motions := [table for key, table in saved.memory.items() if key.startswith(_MOTION)]:
+        if motions := _motion_tables(saved.memory):
             for grid in self._grids.values():
                 grid.go_on_from(motions, saved.tick)
 
@@ -173,6 +179,15 @@ class Part:
     def close(self) -> None:
         for grid in self._grids.values():
             grid.close()
+
+
+def _motion_tables(memory: Memory) -> list[Array]:
+    """Up to 0.4.0 they were saved as tables, whose keys name no column."""
+    kinds: dict[str, dict[str, Array]] = {}
+    for key in (key for key in memory if key.startswith(_MOTION)):
+        kind, _, name = key.partition(".")
+        kinds.setdefault(kind, {})[name] = memory[key]
+    return [columns[""] if "" in columns else as_table(columns) for columns in kinds.values()]
 
 
 def _joined(parts: list[Array]) -> Array:
