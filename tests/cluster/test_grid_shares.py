@@ -110,7 +110,7 @@ def test_a_restart_reads_no_table_of_the_fleet(folder, tmp_path):
             grid = start(log := tmp_path / name, "grid", folder.path, *options)
             until(lambda: any(map(has_come, logged(log, "progress"))))
             grid.terminate()
-            until(lambda: len(logged(log, "stopped")) == 2 or logged(log, "finished"))
+            until(lambda: grid.poll() is not None)
         return log
 
     run_until("first", lambda line: line["tick"] >= 20)
@@ -118,7 +118,7 @@ def test_a_restart_reads_no_table_of_the_fleet(folder, tmp_path):
         spoil_unseen(path)
     log = run_until("again", lambda line: line["tick"] >= 70 and not line["silent_hosts"])
     assert not logged(log, "reading_all_tables") and not logged(log, "orders_not_fetched")
-    assert not logged(log, "record_failed")
+    assert not logged(log, "record_failed") and ".csv" not in log.read_text()
 
 
 def test_a_record_is_begun_from_a_share_with_the_whole_fleet(folder, tmp_path):

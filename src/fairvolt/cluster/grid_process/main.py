@@ -62,6 +62,7 @@ from fairvolt.operator.request_labels import REQUEST_KINDS
 from fairvolt.precompile import ready_kernels
 from fairvolt.record import layout
 from fairvolt.record.budget import Budget
+from fairvolt.record.part import record_in
 from fairvolt.record.read import Record
 from fairvolt.saving import Saver
 from fairvolt.scenario.events import parse_event
@@ -377,8 +378,9 @@ class GridProcess:
             if stage_in(self._out, self._plan["cluster"]) != stage_of(self._plan):
                 return  # whoever has shelved it seals it
             with suppress(OSError, InputError):  # a full disk still gets its verdict
-                seal(self._out, self._numbers, self._tick)
-            summary, _ = verdict_so_far(Record(self._out), 1, Scope(regions=self._numbers))
+                seal(self._out, self._numbers, self._tick, tables=self._share.for_audit)
+            record = record_in(self._out, self._share.for_audit)
+            summary, _ = verdict_so_far(record, 1, Scope(regions=self._numbers))
             states = {name: promise["state"] for name, promise in summary["promises"].items()}
             log("verdict", promises=states, audited_s=summary["audited_s"], recovery_s=summary["recovery_s"])
 
