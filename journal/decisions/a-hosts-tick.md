@@ -47,6 +47,11 @@ The commands' times also have other changes of the same day. No command was late
 
 Each tick with news of a limit also sorted all of a host's roofs by their limits, for 8 ms under the profiler. `LimitedRoofs` does that only for the zones concerned, in 1 ms.
 
+**While an order stands.** Among 750,000 devices on ten machines, hosts took twice the cores for 20 s after a limit, and a quarter of the commands were late in a pause. Three hosts with real meters did not show that.
+Their commands left after 10 ms when quiet, 10 under a standing limit, and 12 in a pause. No letters, notes or differing digests showed in the profile. While the pause's command still asked about the ramps, answering it took another 2 ms of a tick.
+My guess is that ten hosts on eight cores get in each other's way, since each may answer until 70 ms into the tick. It is not tested.
+A narrow copy of the settings that a pause reads in each tick **gained nothing** in a cold replay: 10.8 ms with it and without.
+
 ## Changed devices
 
 See [the checks by radio](../bugs/checks-by-radio-fill-a-tick.md) and [the return](../bugs/return-with-many-changed-devices.md).
