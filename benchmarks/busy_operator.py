@@ -133,8 +133,9 @@ class Operator:
         self.times_s[f"`status --all` that exits with {done.returncode}"].append(time.monotonic() - began_s)
 
     def first_look(self) -> None:
-        for name, state in self.client.all_statuses(until_s := time.monotonic() + PATIENCE_S).items():
-            state = state if "scale" in state else insist(partial(self.client.status, name), until_s)
+        for name, state in self.client.all_statuses(time.monotonic() + PATIENCE_S).items():
+            if "scale" not in state:
+                sys.exit(f"{name} has no status to begin from: {state}")
             self.changed[name] = {"new_scale": state["scale"]}
             for order in state.get("orders", ()):
                 if order["order"] == "limit":
