@@ -75,14 +75,14 @@ The record has no new field. `WMax` itself remembers the limit: a start does not
 | With `VAMax` holding the output while `WMax` moves, so that nothing dips | Not built. It binds the vars meanwhile, and costs two more writes |
 | The inverter's own rate of rise, `WGra` or `WRmp` | Not built. No mock has it, so nothing could test it |
 
-A derate's stairs count as one write. A limit's count as three. At first each counted, and on real boxes one resume then left no write for the next limit. At worst, with a new limit without an end every 5 minutes, there is one fall and one flight in 4 hours: 11,000 writes a year with four stairs, and 22,000 with nine.
+A derate's stairs count as one write. A limit's count as three. At first each counted, and on real boxes one resume then left no write for the next limit. At worst, with a new limit without an end every 5 minutes, there is one fall and one flight in 4 hours: 11,000 writes a year with four stairs, and 22,000 with nine. A slow ramp made far more, so the other stairs now have [an allowance of their own](../bugs/stairs-wore-the-flash-without-bound.md).
 
 ### A higher limit that has an end
 
 | option | verdict |
 |---|---|
 | By default, follow it in `WMax` while writes last | By arithmetic, 17,000 writes a year under a schedule that varies, with five stairs to a rise. And a dead box would leave that limit for good |
-| By default, stay at the stored limit | Taken. It costs sun that the utility has allowed, so the answer names the roof |
+| By default, stay at the stored limit | Taken. It costs sun that the utility has allowed, so the answer names the roof. A stored 0 [is the exception](../bugs/a-standing-limit-of-0-kept-a-roof-dark.md) |
 | Where a command is safe, raise `WMax` to each such limit | A write and a dip every 5 minutes |
 | There, raise it to the rating once | Taken. A box that dies meanwhile leaves no limit, as before. Only model 704's reversion value could mend that |
 

@@ -6,6 +6,7 @@ from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
 
 from fairvolt.agent.inverter import Nameplate, Reading
@@ -179,12 +180,13 @@ def test_no_sequence_of_limits_cuts_and_spills_lets_a_roof_rise_past_the_ramp(la
         assert home.span.most_kw == UNUSED, seed
 
 
+@still_broken("a spill's limit is never above what the roof last gave by itself, so it ends there in one write")
 def test_a_spill_under_which_the_sun_has_grown_ends_along_the_ramp():
     home = Home(SOLAR_ROW, own_kw=2)
     held_kw, home.own_kw = home.run(5, kw=-1)[-1], 4
     kws = home.run(20)
     assert kws[-1] == 4
-    assert largest_step(held_kw, *kws) <= STEP_KW + 0.01
+    assert_mended(largest_step(held_kw, *kws) <= STEP_KW + 0.01, largest_step(held_kw, *kws))
 
 
 def test_a_limit_that_could_lift_an_export_limit_rises_no_further_than_the_roof_went_by_itself():

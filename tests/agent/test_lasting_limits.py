@@ -126,6 +126,18 @@ def test_without_witnesses_it_rises_only_under_a_command(box, options):
         settles(box, 3, whole)
 
 
+@still_broken("only its installer's `WMax` needs no note, and that would take the derate out")
+def test_without_witnesses_it_rises_to_a_derate(box):
+    box = engaged(box, MODERN, SOLAR_ROW)
+    change(box, 0.5)
+    limit(box, 0.2)
+    settles(box, 0.5, 0.5, scale=0.5)
+    box.state.save_in_background = lambda **changes: Future()
+    limit(box, 0.2, 0.8)
+    box.drive(0, -1, lambda: stored_kw(box) > 1 or "its witnesses" in box.driver.problem, scale=0.5, limit_s=40)
+    assert_mended(stored_kw(box) > 1, 2 - stored_kw(box))
+
+
 def test_it_is_stored_and_lifted_under_a_pause(box):
     box = engaged(box, MODERN, SOLAR_ROW, **BY_DEFAULT)
     whole, box.driver.allowed = stored_kw(box), Allowed(1, True, idle=True)

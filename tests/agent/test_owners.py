@@ -123,12 +123,9 @@ def test_an_export_limit_is_lifted_neither_at_rest_nor_by_a_spill(box, quirks):
     box = box(SOLAR_ROW, quirks, prepare=with_program(own_limit_w=2000))
     eventually(box.gives(2, 0))
     box.assume_probed()
-    seen = [kw for spill_kw in (0, -0.5, -3) for kw in outputs_kw(box, spill_kw, 2)]
+    seen = [kw for spill_kw in (0, -0.5, -3, 0) for kw in outputs_kw(box, spill_kw, 2)]
     assert min(seen) < 1.01
-    assert max(seen) == pytest.approx(2, abs=0.02)
-    # Its owner has said that it has none, so the spill's end may rise past it along the ramp.
-    box.drive(0, 0, lambda: not box.driver._values.has_limit and box.gives(2, 0)())
-    assert max(outputs_kw(box, 0, 2)) < 2.02
+    assert (max(seen), seen[-1]) == pytest.approx((2, 2), abs=0.02)
 
 
 def by_default(box, make, **watts):

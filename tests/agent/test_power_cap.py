@@ -6,9 +6,11 @@ import time
 
 import pytest
 from agent.test_last_check import STEP_KW, Home
+from known_faults import assert_mended, still_broken
 from rigs.boxes.driver_box import SOLAR_ROW, settings_of
 
 from fairvolt.agent.power_cap import FALLING_WRITES, RISING_WRITES, Limited, PowerCap, Roof
+from fairvolt.agent.standby import SPARE_WRITES
 
 RATED_KW, NOTING_POLLS = 5, 2
 
@@ -86,3 +88,45 @@ def test_by_default_the_stairs_up_from_one_limit_leave_writes_for_the_next(monke
         for _ in range(40):
             home.second_under(Limited(share, share))
         assert home.stored_kw == RATED_KW * share
+
+
+def clocked_home(monkeypatch, ramp_kw_s=STEP_KW):
+    home = CappedHome(may_command=False)
+    home.cap = PowerCap(settings_of(SOLAR_ROW, ("127.0.0.1", 1), {"ramp_kw_s": ramp_kw_s, "poll_s": 1}))
+    monkeypatch.setattr(time, "monotonic", lambda: home.second)
+    return home
+
+
+def test_by_default_each_limit_above_a_standing_one_of_0_lets_the_roof_produce(monkeypatch):
+    for seed in range(10):
+        dice, home = random.Random(seed), clocked_home(monkeypatch)
+        for _ in range(40):
+            share = dice.choice([0, 0, 1, dice.randint(5, 95) / 100])
+            home.second_under(home.cap.limited)
+            is_followed = share in (0, 1) or home.cap.holds(share)
+            is_held_lower = home.cap.stays_below(share, is_lasting=False) and share > 0
+            for _ in range(40):
+                home.second_under(Limited(share, 0))
+            allowed_kw = min(RATED_KW * share, home.own_kw)
+            assert home.kw >= allowed_kw - 0.02 or (is_held_lower and share < 1), seed
+            assert home.kw <= allowed_kw + 0.06 or not is_followed, seed
+
+
+@still_broken("each step of a slow ramp is a stair")
+def test_by_default_one_rise_keeps_to_the_spare_writes(monkeypatch):
+    home = clocked_home(monkeypatch, ramp_kw_s=0.1)
+    for limited in [Limited(0.1, 0.1)] * 20 + [Limited()] * 120:
+        home.second_under(limited)
+    assert home.stored_kw == RATED_KW
+    assert_mended(home.writes <= SPARE_WRITES, home.writes)
+
+
+def test_by_default_a_month_of_limits_writes_no_more_stairs_than_hours_pass(monkeypatch):
+    home, hours = clocked_home(monkeypatch, ramp_kw_s=0.1), 720
+    for hour in range(hours):
+        home.second, home.spent, limited = 3600 * (hour + 1), max(home.spent - 1, 0), Limited(*[(0.1, 1)[hour % 2]] * 2)
+        will_hold = hour and home.cap.will_hold(limited.lasting)
+        while home.second_under(limited) or home.cap.is_on_stairs or home.second % 3600 < 10:
+            assert home.second % 3600 < 200
+        assert home.kw <= RATED_KW * limited.lasting or not will_hold
+    assert hours / 2 < home.writes < 2 * hours

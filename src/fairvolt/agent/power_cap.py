@@ -23,6 +23,8 @@ from fairvolt.control.registry.rating import METER_SHARE
 FALLING_WRITES, RISING_WRITES = 14, 18
 
 _RATIONED_STAIRS = 2  # of a flight, or the end of one limit would leave no write for the next
+# The other stairs wear its flash too. No limit lowers it while more than so many are yet to be regained.
+_SPARE_STAIRS, _STAIR_EVERY_S = 48, 3600.0
 _ROUNDING = 1.01
 _SETTLING_LAGS = 3
 _STUCK_S = 10.0
@@ -59,6 +61,7 @@ class PowerCap:
         self.limited = Limited()
         self._step_kw, self._meter_kw = float(own["ramp_kw_s"]) * settings.poll_s, METER_SHARE * float(own["kw"])
         self._poll_s, self._settling_s = settings.poll_s, _SETTLING_LAGS * answer_s(settings)
+        self._stairs_regained_s = -math.inf
         self.forget()
 
     def forget(self) -> None:
@@ -108,14 +111,14 @@ class PowerCap:
 
     def will_hold(self, lasting_share: float) -> bool:
         roof = self._roof
-        return self.holds(lasting_share) or bool(roof and roof.spent_writes < FALLING_WRITES and not roof.is_stuck)
+        return self.holds(lasting_share) or bool(roof and self._may_fall(roof) and not roof.is_stuck)
 
     def stays_below(self, share: float, is_lasting: bool) -> bool:
         """Whether it will keep the roof from such a limit, where no command is safe."""
         roof = self._roof
         if not (roof and self.holds_limit):
             return False
-        if is_lasting:
+        if is_lasting or self.limited.lasting == 0:
             return share < 1 and roof.spent_writes >= RISING_WRITES and _is_below(share, roof)
         return share > self.limited.lasting
 
@@ -128,18 +131,24 @@ class PowerCap:
         """Whether the next write counts against the spare ones. No flight of stairs may leave a derate without."""
         self._stairs = self._stairs + 1 if self.is_on_stairs else 0
         is_rationed = self.holds_limit and self._stairs <= _RATIONED_STAIRS and spent_writes < RISING_WRITES - 1
+        if self.is_on_stairs and not is_rationed:
+            self._stairs_regained_s = max(self._stairs_regained_s, time.monotonic()) + _STAIR_EVERY_S
         return is_rationed or not self.is_on_stairs
 
+    def _may_fall(self, roof: Roof) -> bool:
+        has_spare_stairs = self._stairs_regained_s - time.monotonic() < _SPARE_STAIRS * _STAIR_EVERY_S
+        return roof.spent_writes < FALLING_WRITES and has_spare_stairs
+
     def _aim_w(self, roof: Roof) -> float:
-        """A limit that has an end moves it only to make way for a command that holds a higher one."""
+        """A limit that has an end raises it only where a command can bring the lasting one back."""
         limited, kept_w = self.limited, min(roof.shown_w, roof.rated_w)
-        is_overridden = roof.may_command and limited.in_force > limited.lasting
+        is_overridden = (roof.may_command or limited.lasting == 0) and limited.in_force > limited.lasting
         is_free = limited.lasting >= 1 or is_overridden
         aim_w = roof.rated_w if is_free else _share_w(limited.lasting, roof)
         if is_same_cap(aim_w, roof.shown_w):
             return aim_w
         if aim_w < roof.shown_w:
-            return aim_w if roof.spent_writes < FALLING_WRITES else kept_w
+            return aim_w if self._may_fall(roof) else kept_w
         if self.holds_limit and not (limited.is_known or is_overridden):
             return kept_w
         if roof.may_command:

@@ -31,7 +31,8 @@ def verdicts(given: list[Order], driver: Driver, is_in_hand: bool) -> dict[str, 
         return limit.until_s is None and cap.will_hold(limit.share)
 
     def is_followed(limit: Order) -> bool:
-        is_above_stored = limit.share >= cap.limited.lasting and cap.holds(limit.share)
+        may_be_raised_first = cap.limited.lasting == 0 and limit.delay_ticks > 0  # by a higher one
+        is_above_stored = limit.share >= cap.limited.lasting and cap.holds(limit.share) and not may_be_raised_first
         return may_command or limit.share == 0 or will_be_stored(limit) or is_above_stored
 
     is_missed = not all(map(is_followed, binding))

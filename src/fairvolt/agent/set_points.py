@@ -70,6 +70,7 @@ class ControlValues:
         # An output that follows a rising limit is never further behind it.
         self._trailing_kw = _TRAILING_LAGS * answer_s(settings) * self._ramp_kw_s + METER_SHARE * self._kw
         self._kept, self.level = KeptLimit(settings), ExportLevel(settings)
+        self._is_past_level = False  # its owner's word has let an order or a derate set the limit that is in force
         self._was_left_to_caps = False
         self._passed_scale: float | None = None  # at which its caps did not hold it
         self.scale = 1.0  # that its last commands were inside
@@ -179,6 +180,8 @@ class ControlValues:
         if self._kind == BATTERY:
             write, check = self._battery_write(wanted, check, quick_battery, takes_span, capping)
         elif self._kind == SOLAR:
+            is_bound = self.ordered_kw(scale) != UNUSED or ratings.is_derated(scale)
+            self._is_past_level = self.may_force_power and (is_bound or (self._is_past_level and self.has_limit))
             check = check._replace(limit_ramps=not keeps_limit, ordered_kw=self.ordered_kw(scale))
             if not limit_needs_edge:
                 check = check._replace(open_kw=self._open_kw(reading, ratings, scale))
@@ -200,7 +203,7 @@ class ControlValues:
         """Up to this a limit rises along the ramp. One that could lift the home's export limit must end sooner."""
         kvar = self._last.get(VAR_CONTROL, 0)
         derated_kw = ratings.within({VAR_CONTROL: kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
-        proven_kw = math.inf if self.may_force_power else self.level.proven_kw
+        proven_kw = math.inf if self._is_past_level else self.level.proven_kw
         return min(ratings.nameplate.kw, derated_kw, self.stored_kw, proven_kw, reading.p_kw + self._trailing_kw)
 
     def _aims(self, asked: Commands, scale: float, check: LastCheck) -> Commands:
