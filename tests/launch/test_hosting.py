@@ -71,6 +71,11 @@ def test_a_roof_counts_only_for_what_the_scenario_leaves_of_it(change):
     assert answer(scenario)["hosting_kw"] == just_under(70)
 
 
+def test_a_retirement_after_the_scenarios_end_changes_nothing():
+    scenario = with_events(feeder("a", "b"), [{"at_s": 12, "devices": ["b"], "kind": "retire"}])
+    assert answer(scenario)["hosting_kw"] == just_under(70)
+
+
 def test_a_feeder_that_is_out_of_band_already_takes_none():
     study = hosting(feeder(source_pu=1.08), ["none"], jobs=1, cases=1)
     assert table_rows(study)[0]["hosting_kw"] == 0

@@ -69,6 +69,17 @@ def test_a_limit_returns_only_after_one_that_would_not_have_outlasted_it():
     assert [at_s for at_s, _ in changes(long, later | {"held_by": []})] == [1, 31]
 
 
+@pytest.mark.parametrize(
+    ("later", "changes_s"),
+    [({}, [1, 5, 9]), ({"for_s": 20}, [1, 5, 25]), ({"in_s": 9}, [1, 14]), ({"standing": True}, [1])],
+)
+def test_a_repeated_id_is_a_new_limit_only_if_a_later_one_has_ended_the_first(later, changes_s):
+    first = {"share": 0.4, "id": "a"}
+    given = (1, first), (5, {"share": 0.8, "id": "b"} | later), (9, first)
+    recorded = (each | {"at_s": at_s + len(held), "held_by": held} for at_s, each in given for held in ([], ["d1"]))
+    assert [at_s for at_s, _ in changes(*recorded)] == changes_s
+
+
 @pytest.mark.parametrize("shown", [500, 10])
 def test_the_live_page_forgets_only_limits_that_have_ended_and_says_so(live, visit, monkeypatch, shown):
     monkeypatch.setattr(live_page, "_SHOWN_LIMITS", shown)

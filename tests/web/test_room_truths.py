@@ -81,6 +81,8 @@ def test_a_transferred_device_is_paused_and_limited_with_its_present_zone(room):
     fleet.command("limit", "40%", "--zone", "z1", "--for", "1h")
     until(lambda: "export limit holds it to at most 40%" in text(page, "#device-why"))
     until(lambda: fleet.dashboard.show(fleet.standing()) or "40%" in text(page, "#rows .chosen"))
+    fleet.command("retire", "d3")
+    until(lambda: text(page, "#device-why").startswith("It is not enrolled"))  # and so keeps to no limit
 
 
 def test_a_press_after_a_resume_a_restart_or_a_revocation(room):

@@ -6,9 +6,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from rigs.processes.pages import find, frame_times, reading, saved, seek, states, text
-from rigs.processes.real_cluster import fairvolt, scenario_folder, started, summary_of, until
+from rigs.processes.real_cluster import scenario_folder, started, summary_of, until
 
 import fairvolt as api
+from fairvolt.cli import main
 from fairvolt.errors import InputError
 from fairvolt.operator.client import Client, insist
 from fairvolt.scenario.events import with_events
@@ -31,7 +32,8 @@ def test_a_live_run_with_requests_and_a_new_device_shows_what_the_audit_will(vis
         assert "broken" not in states(page), text(page, "#verdict-rows")
 
     def operate(*words):
-        assert fairvolt(*words, "--cluster", out).returncode == 0
+        # In this process: on busy cores, three starts of Python outlast the run.
+        assert main([*map(str, words), "--cluster", str(out)]) == 0
 
     with started() as start:
         run = start(log, "run", scenario, "--out", out)

@@ -245,7 +245,7 @@ class HostedNode:
 
     def _completed(self, status: dict[str, Any], device: int) -> dict[str, Any]:
         if (
-            "version" in status
+            status["state"] == "enrolled"
             and (depths := self._limit_depths()) is not None
             and depths[row := self.core.row(device)]
         ):

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from typing import Any, NamedTuple
 
 from fairvolt.audit.durability.limits import by_precedence
@@ -27,6 +27,13 @@ class LimitSpan:
     def is_standing(self) -> bool:
         return bool(self.fields.get("standing"))
 
+    @property
+    def ever_begins(self) -> bool:
+        return any(map(is_sure, self.events)) and self.begins_at < self.ends_at
+
+    def outlasts(self, other: "LimitSpan") -> bool:
+        return self.is_standing == other.is_standing and self.until >= other.until
+
 
 class LimitChange(NamedTuple):
     tick: float
@@ -45,7 +52,7 @@ def limit_spans(orders: Iterable[Event]) -> dict[str, list[LimitSpan]]:
                 ended.ends_at = min(ended.ends_at, event.tick)
         if fields["order"] == "limit":
             span = latest.get(key := (zone, order_id(fields["id"])))
-            if not span or span.fields["share"] != fields["share"] or span.until < event.tick:
+            if not span or not _is_about(event, span, spans[zone]):
                 spans[zone].append(span := _given(event))
             span.events.append(event)
             latest[key] = span
@@ -61,6 +68,16 @@ def limit_changes(spans: Mapping[str, Sequence[LimitSpan]]) -> Iterator[LimitCha
                 yield LimitChange(tick, zone, old, new)
 
 
+def _is_about(event: Event, span: LimitSpan, of_zone: Sequence[LimitSpan]) -> bool:
+    """Otherwise it gives a new limit with the same id."""
+    if span.fields["share"] != event.fields["share"] or span.until < event.tick:
+        return False
+    if event.fields.get("held_by"):
+        return True
+    later = takewhile(lambda each: each is not span, by_precedence(of_zone))
+    return not any(each.outlasts(span) and each.ever_begins and each.begins_at <= event.tick for each in later)
+
+
 def _given(event: Event) -> LimitSpan:
     begins_at = event.tick + round(event.fields.get("in_s", 0) * TICKS_PER_S)
     until = event.tick + round(lasts_s(event.fields) * TICKS_PER_S, 0)
@@ -72,8 +89,7 @@ def _with_ends(ranked: list[LimitSpan]) -> list[LimitSpan]:
     for span in ranked:
         if not any(map(is_sure, span.events)):
             span.ends_at = span.begins_at
-        outlasting = (each for each in begun if each.is_standing == span.is_standing and each.until >= span.until)
-        has_begun = span.begins_at < span.ends_at
-        span.ends_at = min([span.ends_at, *(each.begins_at for each in outlasting)])
+        has_begun = span.ever_begins
+        span.ends_at = min([span.ends_at, *(each.begins_at for each in begun if each.outlasts(span))])
         begun += [span] * has_begun
     return ranked

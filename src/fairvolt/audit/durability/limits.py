@@ -8,7 +8,6 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 import numpy as np
 
 from fairvolt.audit.durability.order_news import CLOCK_SLACK_TICKS, GivenOrder
-from fairvolt.audit.groups.grouping import DEADLINE_TICKS
 from fairvolt.audit.groups.roster import NEVER
 from fairvolt.audit.physics.plant import EXCUSE_TICKS, Plant
 from fairvolt.audit.results.tally import Tally
@@ -53,7 +52,7 @@ class Limits:
         """For each device, what the highest limit that may now be in force takes off."""
         return 1 - self._recent[-1].most
 
-    def take_superseded(self, limits: Sequence[GivenOrder], tick: int) -> list[GivenOrder]:
+    def take_superseded(self, limits: Sequence[GivenOrder], begun_by: int) -> list[GivenOrder]:
         """Those that a later one outlasts, which need not be followed any further."""
         superseded, covered_until = [], dict[tuple[int, bool], int]()
         for limit in by_precedence(limits):
@@ -61,7 +60,7 @@ class Limits:
                 superseded.append(limit)
                 for bound, pick in ((self._outdated.least, np.minimum), (self._outdated.most, np.maximum)):
                     pick(bound, limit.fields["share"], out=bound, where=limit.may_bind)
-            elif limit.has_begun_for_good(tick - DEADLINE_TICKS):
+            elif limit.has_begun_for_good(begun_by):
                 covered_until[key] = limit.until
         return superseded
 

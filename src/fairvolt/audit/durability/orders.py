@@ -189,6 +189,8 @@ class Orders:
             if "ends" in fields:
                 return
         terms = str([fields.get(name) for name in ("order", "band_pu", "soc", "member", "share")])  # ids get reused
+        if fields["order"] == "limit" and (*named[0], terms) in self._given and not fields.get("held_by"):
+            self._forget_superseded(event.tick, begun_by=event.tick)  # the id of one of those gives a new order
         for key in [key for key in self._given if key[:2] in named] if "ends" in fields else [(*named[0], terms)]:
             if key in self._given and ("ends" in fields or not self._given[key].is_long_over(event.tick)):
                 self._given[key].note(event)
@@ -199,10 +201,15 @@ class Orders:
         detail = f"under {order.title}, {what}"
         self._tally.flag(_RULE, wrong, self._plant.scenario, stretch.first_tick, lambda *_: detail)
 
-    def _check_limits(self, stretch: Stretch) -> None:
+    def _forget_superseded(self, tick: int, begun_by: int) -> dict[GivenOrder, tuple[str, int, str]]:
+        """Returns the limits that are left, with their keys."""
         keys = {order: key for key, order in self._given.items() if order.kind == "limit"}
-        for limit in self._limits.take_superseded([*keys], stretch.first_tick):
-            self._forget(keys.pop(limit), stretch.first_tick)
+        for limit in self._limits.take_superseded([*keys], begun_by):
+            self._forget(keys.pop(limit), tick)
+        return keys
+
+    def _check_limits(self, stretch: Stretch) -> None:
+        keys = self._forget_superseded(stretch.first_tick, begun_by=stretch.first_tick - DEADLINE_TICKS)
         self._limits.feed(stretch, [*keys])
         for limit in self._spent & keys.keys():
             self._forget(keys[limit], int(stretch.ticks[-1]))

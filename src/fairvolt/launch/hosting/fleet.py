@@ -25,7 +25,7 @@ def lasting_solar_kw(scenario: Scenario) -> Array:
     """For each device, as the scenario's retirements and changes of rating leave it."""
     devices = scenario.devices
     kw, is_enrolled = devices.kw * (devices.kind == SOLAR), scenario.enrolled_at_start.copy()
-    for event in scenario.events:
+    for event in (event for event in scenario.events if event.tick < scenario.ticks):
         if event.kind == "capacity":
             kw[event.devices] *= event.fields["scale"]
         elif event.kind in ("enroll", "retire"):
