@@ -19,6 +19,7 @@ from rigs.drills.grid_schedules import GRID, Schedule
 from rigs.processes.changing_fleet import cloudy_town, rewired
 from rigs.processes.real_cluster import until
 
+from fairvolt.audit.durability.requests import Request
 from fairvolt.cli import main
 from fairvolt.cluster.continued_scenario import continued
 from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
@@ -151,6 +152,34 @@ def test_a_request_that_fell_due_before_the_restart_keeps_its_devices(cluster, f
         folder = prepared_again(cluster, tables=tables)
     schedule = _Schedule(whole_fleet(folder).regions.scenario, folder.plan(), first_tick)
     assert [pending.message["device"] for pending in schedule.due(9000)] == names[:count]
+
+
+def scripted_ids(folder):
+    schedule = _Schedule(whole_fleet(folder).regions.scenario, folder.plan())
+    return [pending.message["id"] for pending in schedule.due(9000)]
+
+
+@pytest.mark.parametrize("first_installed", [0, 1])
+def test_requests_keep_their_ids_through_editions_that_take_in_installed_devices(
+    tmp_path, monkeypatch, first_installed
+):
+    events = [{"at_s": 2, "kind": "capacity", "scale": 0.5, "devices": [name]} for name in TOWN.devices.name[:2]]
+    folder = prepare(tables := with_events(TOWN, events), tmp_path / "cluster", "corridor", 3)
+    ratings = dict.fromkeys(("kwh", "soc", "soc_min", "soc_max"), 0) | dict.fromkeys(("kva", "kw", "ramp_kw_s"), 5)
+    ids, bus = scripted_ids(folder), TOWN.buses.name[TOWN.devices.bus[7]]
+    answer = {"joins": [], "edition": 0, "closed_until": 0, "tick": 100}
+    monkeypatch.setattr(Edition, "_ask", lambda *_: answer)
+    for number in range(3):
+        join = Join(24 + number, f"barn{number}", bus, 0, ratings | {"efficiency": 1}, [7, 8], [0, 1])
+        answer["joins"] += [join.for_record().decode()] * (number >= first_installed)
+        assert scripted_ids(prepared_again(folder.path, tables=tables)) == ids == ["event-0-0", "event-1-1"]
+
+
+def test_the_audit_knows_a_request_that_took_the_place_of_another_for_the_scenarios(cluster):
+    for events in ([{"at_s": 60, "kind": "retire"}], [], [{"at_s": 70, "kind": "retire"}]):
+        folder = prepared_again(cluster, tables=with_events(TOWN, events))
+    assert (id_ := scripted_ids(folder)[0]) != "event-0-0"
+    assert Request(id_, TOWN.devices.name[0], "retire", None, None).is_scripted
 
 
 def test_no_device_is_measured_across_editions_of_different_histories(cluster, tmp_path, monkeypatch):

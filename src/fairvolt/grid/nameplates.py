@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.lib import format as npy
 
+from fairvolt.array_files import open_arrays
 from fairvolt.errors import InputError, require_format
 from fairvolt.grid.lasting import Memory
 from fairvolt.saving import read_whole, set_aside, write_whole
@@ -57,13 +58,13 @@ def load(path: Path) -> Saved | None:
     if (content := read_whole(path)) is None:
         return None
     try:
-        with np.load(io.BytesIO(content)) as file:
+        with open_arrays(content) as file:
             arrays = dict(file)
         require_format(path, int(arrays.pop("format")), FORMAT)
         return Saved(arrays.pop("nameplates"), int(arrays.pop("tick")), arrays)
     except InputError:
         raise
-    except Exception as error:  # zipfile and NumPy have a dozen kinds for a changed byte
+    except (ValueError, LookupError, TypeError) as error:
         raise Damaged(f"{path}: cannot read the inverters' saved numbers: {error}") from error
 
 

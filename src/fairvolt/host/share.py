@@ -1,8 +1,6 @@
 """All that one host knows of the scenario, and its file."""
 
 import json
-import zipfile
-import zlib
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -10,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.array_files import open_arrays
 from fairvolt.commissioning.map_text import read_map
 from fairvolt.control.batch.rows import filled_by_name
 from fairvolt.control.registry.placement import Placement
@@ -71,7 +70,7 @@ def write_share(share: Share, path: Path) -> None:
 
 def read_share(path: Path) -> Share:
     try:
-        with np.load(path) as saved:
+        with open_arrays(path.read_bytes()) as saved:
             rest = json.loads(saved["rest"].tobytes())
             require_format("it", rest["format"], FORMAT)
             blank = blank_settings(len(stored := saved["settings"]))
@@ -83,7 +82,7 @@ def read_share(path: Path) -> Share:
             hosts, spare = np.full(len(fleet), rest["host"]), frozenset(rest.get("spare", ()))
             cell = tuple(rest.get("cell", ()))
             placement = Placement(hosts, saved["neighbor_hosts"], rest["hosts"], spare=spare, cell=cell)
-    except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile, zlib.error) as error:
+    except (OSError, ValueError, KeyError) as error:
         raise InputError(f"{path}: cannot read this host's share ({error}); `fairvolt prepare` writes it") from error
     events = [entry_event(entry) for entry in rest["events"]]
     return Share(

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from fairvolt.scenario.join import ABSENCE
 from fairvolt.scenario.limits import NEVER_S
 from fairvolt.scenario.model import Event, Scenario
 
@@ -17,7 +18,8 @@ class Labeled(NamedTuple):
 
 def labeled(scenario: Scenario, earlier: Sequence[Sequence]) -> dict[int, Labeled]:
     """The scenario's requests by their places. `earlier` has the requests of all earlier editions."""
-    requests = [event for event in scenario.events if event.kind in REQUEST_KINDS and event.at_s < NEVER_S]
+    due = (event for event in scenario.events if event.at_s < NEVER_S and event.number != ABSENCE)
+    requests = [event for event in due if event.kind in REQUEST_KINDS]
     unclaimed = {(place, content): label for label, place, content in earlier}
     spent, found = set(unclaimed.values()), dict[int, Labeled]()
     for event in requests:

@@ -4,24 +4,22 @@ The CSV is for people, whose spreadsheets may save it in any form. fairvolt read
 """
 
 import csv
-import io
 import json
 import re
-import zlib
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
-from zipfile import BadZipFile
 
 import numpy as np
 
 from fairvolt import files
+from fairvolt.array_files import open_arrays
 from fairvolt.errors import InputError
 from fairvolt.record import layout
 from fairvolt.units import Array
 
-DAMAGED_ARRAYS = (ValueError, LookupError, TypeError, EOFError, RuntimeError, BadZipFile, zlib.error)
+DAMAGED_ARRAYS = (ValueError, LookupError, TypeError)
 
 # A spreadsheet would run such a name as a formula, so it is written with one more apostrophe in front.
 _FORMULA = re.compile(r"'*\s*[=+\-@]")
@@ -92,7 +90,7 @@ def write_accounts(folder: Path, regions: Sequence[tuple[Array, Mapping[str, Arr
 def stored_accounts(folder: Path) -> Book:
     """An empty one if they are missing or damaged."""
     try:
-        with np.load(io.BytesIO((folder / layout.ACCOUNT_ARRAYS).read_bytes())) as arrays:
+        with open_arrays((folder / layout.ACCOUNT_ARRAYS).read_bytes()) as arrays:
             names = np.array(json.loads(arrays["device"].item()), object)
             return Book(names, {name: arrays[name] for name in arrays if name != "device"})
     except (FileNotFoundError, *DAMAGED_ARRAYS):

@@ -12,6 +12,7 @@ from fairvolt.scenario.model import DEVICE_DEFAULTS, RADIO_KINDS, Devices, Event
 from fairvolt.units import Array
 
 JOIN_FORMAT = 1
+ABSENCE = -1  # the number of the event that marks joined devices as absent. It is no request, and has no place
 
 _START = b'{"format":'
 
@@ -95,7 +96,7 @@ def with_device(scenario: Scenario, *joins: Join, selective: Container[int] = ()
             return replace(event, devices=np.append(event.devices, rows[np.isin(buses, event.buses)]))
         return event
 
-    absent, events = Event(0.0, "enroll", buses, rows), scenario.events
+    absent, events = Event(0.0, "enroll", buses, rows, number=ABSENCE), scenario.events
     if events and events[0].kind == "enroll" and not scenario.in_table[events[0].devices].all():
         absent = replace(absent, buses=np.append(events[0].buses, buses), devices=np.append(events[0].devices, rows))
         events = events[1:]

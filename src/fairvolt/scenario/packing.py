@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.array_files import open_arrays
 from fairvolt.scenario import model
 from fairvolt.scenario.own_curves import OwnCurve
 from fairvolt.units import Array
@@ -47,7 +48,7 @@ def write_packed(path: Path, content: object) -> None:
 
 
 def read_packed(path: Path) -> Any:
-    with np.load(path) as saved:
+    with open_arrays(path.read_bytes()) as saved:
         arrays = dict(saved)
 
     def unpacked(entry: dict[str, Any]) -> Any:

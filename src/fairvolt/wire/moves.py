@@ -1,13 +1,12 @@
 """Which host has each device before and after a handover, and so who must ask whom."""
 
-import zipfile
-import zlib
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
 
+from fairvolt.array_files import open_arrays
 from fairvolt.errors import InputError
 from fairvolt.units import Array
 from fairvolt.wire.cells import Cells
@@ -48,9 +47,9 @@ class Moves:
     @classmethod
     def read(cls, path: Path, cells: Cells) -> "Moves":
         try:
-            with np.load(path) as saved:
+            with open_arrays(path.read_bytes()) as saved:
                 return cls(saved["ids"], saved["before"], saved["after"], cells)
-        except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile, zlib.error) as error:
+        except (OSError, ValueError, KeyError) as error:
             raise InputError(f"{path}: cannot be read ({error}); copy the cluster's folder again") from error
 
 

@@ -20,7 +20,7 @@ from fairvolt.units import TICKS_PER_S
 FORMAT = 1
 
 _IN_FLIGHT_S = 1.0
-_SCRIPTED_ID = re.compile(r"event-\d+-\d+")
+_SCRIPTED_ID = re.compile(r"event-\d+(\.\d+)?-\d+")  # a later edition may add to a label
 _UNTOUCHED = State(0, 0, 1.0, True)
 
 # What it is worth to pair a request with a step.

@@ -4,11 +4,11 @@ from collections import defaultdict
 from dataclasses import dataclass, fields
 from pathlib import Path
 from typing import Any
-from zipfile import BadZipFile
 
 import numpy as np
 
 from fairvolt import files
+from fairvolt.array_files import open_arrays
 from fairvolt.audit.costs.totals import NAIVE_PER_DEVICE_S
 from fairvolt.audit.fairness.promise import bounds
 from fairvolt.audit.fairness.ratios import Span, nearest_zero
@@ -183,7 +183,7 @@ def read_series(folder: Path | str) -> list[Series]:
     """One for each of the record's regions, in their order."""
     path = Path(folder) / FILE
     try:
-        with np.load(path) as stored:
+        with open_arrays(path.read_bytes()) as stored:
             arrays = dict(stored)
             require_format(path, arrays["format"].tolist(), 1, 2, FORMAT)
             regions = []
@@ -199,5 +199,5 @@ def read_series(folder: Path | str) -> list[Series]:
             return regions
     except InputError:
         raise
-    except (OSError, KeyError, ValueError, EOFError, BadZipFile) as error:
+    except (OSError, KeyError, ValueError) as error:
         raise InputError(f"{path}: is missing or damaged; `fairvolt check` writes it") from error

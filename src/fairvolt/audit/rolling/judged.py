@@ -12,6 +12,7 @@ from typing import Any, get_args, get_type_hints
 
 import numpy as np
 
+from fairvolt.array_files import open_arrays
 from fairvolt.audit.groups.history import upgraded
 from fairvolt.audit.results.findings import Findings
 from fairvolt.audit.results.stitch import stitched
@@ -109,7 +110,7 @@ def write_judged(path: Path, judged: Judged) -> None:
 def read_judged(path: Path, blank: Findings, bus_names: Array) -> Judged:
     """With the devices and the figures that `blank` has, though they may have come after it was written."""
     try:
-        with np.load(io.BytesIO(path.read_bytes())) as arrays:
+        with open_arrays(path.read_bytes()) as arrays:
             tree = json.loads(arrays["tree"].tobytes())
             require_format(path, tree["format"], 1, FORMAT)
             content = tree["judged"], {**arrays, _FULL_OF_NAMES: bus_names}
@@ -128,7 +129,7 @@ def read_judged(path: Path, blank: Findings, bus_names: Array) -> Judged:
 def book_in(path: Path) -> Book:
     """As it was written, for a reader that lacks the region's tables."""
     try:
-        with np.load(io.BytesIO(path.read_bytes())) as arrays:
+        with open_arrays(path.read_bytes()) as arrays:
             tree = json.loads(arrays["tree"].tobytes())
             require_format(path, tree["format"], 1, FORMAT)
             judged, found = tree["judged"][1], tree["judged"][1]["findings"][1]
@@ -142,7 +143,7 @@ def book_in(path: Path) -> Book:
 
 
 def end_tick_in(path: Path) -> int:
-    with np.load(path) as arrays:
+    with open_arrays(path.read_bytes()) as arrays:
         return json.loads(arrays["tree"].tobytes())["judged"][1]["findings"][1]["ticks"]
 
 

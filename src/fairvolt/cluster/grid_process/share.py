@@ -3,7 +3,6 @@
 `prepare` cuts it from the tables. A grid process that lacks the file does the same itself, which only takes longer.
 """
 
-import zipfile
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
@@ -87,7 +86,7 @@ def stored_share(folder: ClusterFolder, grid: int) -> GridShare | None:
     try:
         stamp, content = read_packed(folder.grid_share_path(grid))
         return GridShare(**content) if stamp == _stamp(folder, grid) else None
-    except (OSError, ValueError, LookupError, TypeError, EOFError, RuntimeError, zipfile.BadZipFile):
+    except (OSError, ValueError, LookupError, TypeError):
         return None
 
 
