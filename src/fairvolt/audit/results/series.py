@@ -184,7 +184,7 @@ def read_series(folder: Path | str) -> list[Series]:
     path = Path(folder) / FILE
     try:
         with open_arrays(path.read_bytes()) as stored:
-            arrays = dict(stored)
+            arrays = dict[str, Any](stored)
             require_format(path, arrays["format"].tolist(), 1, 2, FORMAT)
             regions = []
             for number in range(int(arrays["regions"])):
