@@ -61,6 +61,7 @@ class Facts:
         self.former_homes: Mapping[int, int] = {}  # by device, the zone that new tables last took it out of
         self.unsure: Collection[int] = ()  # the devices whose frames must not vouch for their facts
         self.supplied: set[int] = set()  # their machine is handing them facts, which the radio then need not
+        self.is_short_of_time = False  # on a real host, whose controllers share one core
         self.changed: set[int] = set()  # the devices whose facts have changed, until `take_changed`
         self.rewired: set[int] = set()  # those of them for which that may be more than orders
         self.differing = np.empty(0, np.intp)  # those of this tick's deliveries whose digest is not their hearer's
@@ -216,7 +217,7 @@ class Facts:
             self._asking.note_news(self._ids.searchsorted(np.array(self._handed, np.uint32)), self._tick)
             self._handed = []
         if bodies := {*filter(is_about_facts, {mail.body for _, mail in heard.mail})}:
-            self._read_all([each for each in heard.mail if each[1].body in bodies])
+            self._read_all(self._needed([each for each in heard.mail if each[1].body in bodies], bodies))
             heard = heard._replace(mail=[each for each in heard.mail if each[1].body not in bodies])
         if self._holders or not (every(plain := heard.sent["to"] == NOBODY) or every(plain[heard.index])):
             self._compare(heard)
@@ -248,6 +249,14 @@ class Facts:
     def take_mail(self) -> list[Mail]:
         mail, self._mail = self._mail, []
         return mail
+
+    def _needed(self, letters: list[tuple[int, Mail]], bodies: set[bytes]) -> list[tuple[int, Mail]]:
+        """To read and pass on what a store is about to hand out would use up the time in which it does so."""
+        if not (self.supplied and self.is_short_of_time):
+            return letters
+        of_wires = {body for body in bodies if any(fact.kind in OF_THE_WIRES for fact in whole_facts_in(body))}
+        ids, supplied = self._ids.data, self.supplied
+        return [each for each in letters if ids[each[0]] not in supplied or each[1].body in of_wires]
 
     def _read_all(self, letters: Sequence[tuple[int, Mail]]) -> None:
         """Most who hear news of a switch have it already. That is found out once for all who hold the same."""
