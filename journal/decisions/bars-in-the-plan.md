@@ -23,6 +23,10 @@ In pairs under one audit. The roads, from seed 1000 and 2000, guided no choice b
 So it mends services, and does nothing for J1 or for ckt7's trunk. A silent road curtails more, since it no longer overloads its transformers for 100 s, or between swings.
 Seed 500043 went from a pin of 804 unfair ticks to 369.
 
+A tester then drew 51 fresh roads, nearly all with the source raised by up to 0.012 pu, and most with clouds, outages, restarts, limits, batteries or meters. From before to after, 39 to 36 broke a promise, 16 to 7 oscillated in a silence, bus-seconds out went from 1,795 to 1,971, and kWh from 63 to 57.
+Under repeated outages of 5 to 14 s, ten of them went from 206 bus-seconds to 329. Two roads that rest in a spill curtailed 2 and 3 times as much in an hour. Twenty seeds each of `hardware` and `as-built` kept their verdicts.
+It also caused two bugs, [with capped spills](../bugs/capped-spill-freed-no-vars.md) and [beside deaf roofs](../bugs/deaf-roof-leaves-others-unfair.md).
+
 ## Options
 
 On the ten to twelve hardest of the first 24 roads.

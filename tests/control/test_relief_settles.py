@@ -38,6 +38,20 @@ def test_a_road_that_needs_its_barred_vars_comes_to_rest_in_a_spill(tmp_path, se
     assert run[180:].ratio.min() < -1.05
 
 
+def test_roofs_whose_owners_cap_their_spill_get_back_the_vars_that_fit(tmp_path):
+    world = road(tmp_path, 6303)
+    world = replace(world, source_pu=1.046, inverters=replace(world.inverters, most_spill=0.1))
+    run = play(world, 180, hosts=1, every_ticks=10)
+    assert run[30:].in_band and "overloaded" not in run.summary["promises"]["harm"]["counts"]
+
+
+@still_broken("the others take a deaf roof to give as many vars as they do")
+def test_a_deaf_roof_behind_a_full_transformer_leaves_the_others_fair(tmp_path):
+    world, deaf = replace(road(tmp_path, 6303), source_pu=1.046), {"devices": ["pvsystem.p3_1"]}
+    run = play(world, 180, [{"at_s": 10, "kind": "silence", **deaf}], hosts=1, every_ticks=10)
+    assert_kept(run.summary, "fairness: unfair", "harm: needless curtailment", most=660)
+
+
 @pytest.mark.parametrize(
     ("seed", "at_s"),
     [(202, 102), (203, 40), pytest.param(206, 10, marks=still_broken("roofs that rest at the limit move late"))],
@@ -47,9 +61,12 @@ def test_a_silent_road_holds_still_and_overloads_nothing(tmp_path, seed, at_s):
     assert_kept(run.summary, "fallback: oscillates", most=3)
 
 
+@pytest.mark.parametrize("most_spill", [1, 0.1, 0.05])
 @pytest.mark.parametrize("seed", range(5))
-def test_a_spill_frees_the_vars_gradually_and_never_more_than_fit(tmp_path, seed):
-    table, ratio = Duties(commission(road(tmp_path, seed)).settings), np.linspace(-1, -2, 201)
+def test_a_spill_frees_the_vars_gradually_and_never_more_than_fit(tmp_path, seed, most_spill):
+    world = road(tmp_path, seed)
+    world = replace(world, inverters=replace(world.inverters, most_spill=most_spill))
+    table, ratio = Duties(commission(world).settings), np.linspace(-1, -2, 201)
     duty, one = np.zeros(len(ratio), int), np.ones(len(ratio))
     kvar = -KVAR_SHARE * table.own["kva"][duty]
     case = table.estimated(duty, Seen(ratio, one > 0, one, one, 1.03 * one, 0 * one, kvar, 0 * one))
@@ -57,7 +74,8 @@ def test_a_spill_frees_the_vars_gradually_and_never_more_than_fit(tmp_path, seed
     assert (lasting_bars(case)[:, ABSORBING] > 0.1).all()
     bars[:, ABSORBING] -= Freeing.of(case, bars).by_zone(case)
     given = vars_within(bars, -one)
-    assert np.diff(given).min() > -0.11 and np.diff(given).max() <= 0 and given[-1] == -1
+    assert np.diff(given).min() > -0.11 and np.diff(given).max() <= 0
+    assert given[-1] == -1 if most_spill == 1 else given[-1] < given[0] - 0.1
     assert (abs(case.fed(kw_within(bars, ratio), given)) < case.allowed[0] + 0.005).all()
 
 

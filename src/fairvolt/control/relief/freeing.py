@@ -15,6 +15,7 @@ from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, Array
 _FROM = 0.5
 _LEAST_SPAN = 0.05
 _OWN_FROM = 0.5
+_FILLED_AT_CAP = 0.98  # of the loading under the bars. The rest is for the voltage that the vars take
 _CREDITED = (
     0.7  # of a spill's swing, by a plan that asks whether it could do without. These vars go with it for certain
 )
@@ -37,9 +38,14 @@ class Freeing(NamedTuple):
         fitting_kw = np.sqrt(((abs(barred) * ROOMY / FULL) ** 2 - all_vars**2).clip(0))
         excess_kw = case.sun * (flows.roofs + flows.unboxed_roofs) - flows.load - fitting_kw
         last = (excess_kw / (case.sun * flows.roofs).clip(1e-6)).clip(0, 1)
-        first = np.maximum(barred_spill, _FROM * last)
+        # Where owners allow less spill than that, the vars that fit at their cap come back by then.
+        capped_kw = flows.fed(case.sun, v_pu, full - flows.most_spill, full).real
+        fitting_vars = np.sqrt(((abs(barred) * _FILLED_AT_CAP) ** 2 - capped_kw**2).clip(0))
+        fitting = ((fitting_vars - abs(barred.imag)) / (abs(all_vars) - abs(barred.imag)).clip(1e-6)).clip(0, 1)
+        share, end = np.where(last > flows.most_spill, fitting, 1), np.minimum(last, flows.most_spill)
+        first = np.maximum(barred_spill, np.minimum(_FROM * end, flows.most_spill - _LEAST_SPAN))
         can = (fitting_kw > 0) & (last < 1) & (barred.real > 0) & (bars[:, DRAWING] == 0) & (case.least_ratio == -1)
-        return cls(bars[:, ABSORBING] * can, first * can, (last - first).clip(_LEAST_SPAN))
+        return cls(bars[:, ABSORBING] * share * can, first * can, (end - first).clip(_LEAST_SPAN))
 
     def by_zone(self, case: Case) -> Array:
         """At the common ratio of that case."""
