@@ -67,7 +67,7 @@ So many were late [after the hosts' return](../bugs/a-missed-limit-stalls-return
 
 | case | what happened |
 |---|---|
-| 750,000 devices with real meters and no shared channel, a cell to a machine, at 3081213b | In the first 60 s, 0.01% of commands were late, and the loop took 40 to 46 ms. The longest spells of the cells were 3.1 to 5.4 s. A limit to all 2,368 zones took 31 s. While it and a pause were being given beside a reader, up to 37% were late, and 3.5% over the run. The run ended before the pause did |
+| 750,000 devices with real meters and no shared channel, a cell to a machine, at 3081213b | In the first 60 s, 0.06% of commands were late, and the loop took 40 to 46 ms. The longest spells of the cells were 3.1 to 5.4 s. A limit to all 2,368 zones took 31 s. While it and a pause were being given beside a reader, up to 37% were late, and 3.5% over the run. The run ended before the pause did |
 | 1,000 hosts in four cells | [A quarter of the commands were late](../bugs/greetings-grew-with-the-square.md), and 2.4% after that was mended. With an operator, 5% were. None of 666 changes was lost. A limit took 17 to 24 s and a pause 25 s |
 | 1,000 hosts in one cell | [Hosts crashed](../bugs/a-thread-for-each-name.md). After that was mended, 3.1% were late. The start took over two minutes, as each host links with 999 others. `status --all` took 3.8 s |
 
