@@ -1,6 +1,6 @@
 # A new box commanded under the pause of the feeder that it was switched onto
 
-**Found by** a tester in the last session, as a lead. `office/test_briefed_switches.py` showed it on real boxes.
+**Found by** a tester, as a lead. `office/test_briefed_switches.py` showed it on real boxes.
 
 **Cause.** `install` handed on orders and revocations, and left switch states to the radio. A box with no neighbor yet took itself to be in the zone of its tables.
 

@@ -1,6 +1,6 @@
 # A new switch could inherit the state of a former one
 
-**Found by** a tester in the last session, and listed as a known issue.
+**Found by** a tester, and listed as a known issue.
 
 **Cause.** A state is stored under the checksum of its switch's name. `prepare` compared the checksums within the new tables, and not with the cluster's.
 

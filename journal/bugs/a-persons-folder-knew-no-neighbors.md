@@ -1,6 +1,6 @@
 # An order from a person's folder exited with 0 for a box that could never get it
 
-**Found by** a tester in the last session, and listed as a known issue.
+**Found by** a tester, and listed as a known issue.
 
 **Cause.** Only the boxes' own files told their neighbors, and a person's folder has none, since they hold secrets. A silent box with unknown neighbors counted as in reach.
 

@@ -1,6 +1,6 @@
 # Latching off said SUCCESS while an earlier gateway's pause stood
 
-**Found by** a tester in the last session, as a lead.
+**Found by** a tester, as a lead.
 
 **How it showed.** A gateway of 0.4.0 paused a zone. Its successor had another key, ended nothing, and answered `SUCCESS`.
 

@@ -1,6 +1,6 @@
 # A gateway's pause took the id of one that had ended
 
-**Found by** a tester in the last session, and listed as a known issue.
+**Found by** a tester, and listed as a known issue.
 
 **How it showed.** Just after an entry box came back on an empty disk, a pause got `DOWNSTREAM_FAIL`. And with ten pauses piled up, a repeated one was confirmed, and then undone by a silent machine.
 

@@ -1,6 +1,6 @@
 # Figures of boxes that were cut off stayed good for half a minute
 
-**Found by** a tester in the last session, as a lead.
+**Found by** a tester, as a lead.
 
 **How it showed.** Through one box, a gateway showed a zone as `ONLINE` with no other flag for 35 s after the mesh had gone.
 

@@ -80,3 +80,20 @@ The thousand hosts kept their 16 machines 85 to 95% busy, so those late commands
 3. **A cell on one machine has no spare time for all its hosts.** Each may work for the operator until 70 ms into the tick, and ten of them on eight cores then hold up each other and the grid processes. At 750,000 the hosts took 4.5 cores in place of 1.9, and their wait for a core rose from 3 ms to 23. That cause is inferred, and was not tested.
 4. **Each change saves a grid process's whole state,** which is 8 MB. Under a stream of changes a machine wrote up to 160 MB/s.
 5. **An order to all zones is one process's work,** and grows with the fleet.
+
+## On one machine
+
+These are three runs each, by turns, on 32 AMD EPYC cores with nothing else running.
+
+| | e78a57e6 | 077352c5 | target |
+|---|---|---|---|
+| a cell by hand, with datagrams not joined: late commands | 19.3, 15.0, 19.8% | 0.01, 0.01, 0.00% | 0.1% |
+| its busiest grid process, with its start | 1.02, 0.98, 1.01 cores | 0.36, 0.35, 0.34 | 0.5 |
+| its slowest 1% of commands | 335, 244, 286 ms | 67, 58, 60 | |
+| `run noon:150000`: cores | 5.02, 4.92, 4.71 | 4.76, 4.68, 5.21 | 2.8 |
+| its slowest 1% of commands | 86, 53, 48 ms | 48, 47, 54 | 30 |
+| its memory | 5.7 GB | 5.9 | |
+| its start-up | 22, 20, 20 s | 18, 16, 17 | |
+
+**`run` has not become cheaper.** Its long datagrams had already hidden the wire, and the hosts together now hold 0.1 GB more, as do the recorders. Its hosts alone take 2.8 cores, which is the whole target, and that is 1.9 µs for a device and tick.
+Streaming a controller's 5.6 kB would take 0.35 µs. The grid processes take 0.9 cores, the live audit 0.5 and the recorders 0.5. So the target needs a smaller controller and half of everything else. The pipes to the recorders and the audit are about 0.5 cores of that by the profile, and shared memory for them was not tried.
