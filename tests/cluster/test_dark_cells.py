@@ -2,6 +2,8 @@
 
 import json
 import math
+import signal
+import time
 
 import pytest
 from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
@@ -156,3 +158,23 @@ def test_other_cells_stay_on_their_edition_and_go_on_installing_while_hosts_chan
         fleet.restart("grid-0", f"host-{cells[0].hosts[0]}")  # so onto the new edition
         fleet.install("later", bus)
         assert len(fleet.assert_nothing_lost()) == len(TOWN.devices) + 7
+
+
+def test_a_pause_keeps_its_length_in_a_cell_that_has_run_apart_and_then_boots_as_a_whole(fleet):
+    def tick_of(cell):
+        return max((line["tick"] for line in logged(fleet.log(f"grid-{cell}"), "progress")), default=0)
+
+    darken(fleet, 1)
+    until(lambda: tick_of(0) > tick_of(1) + 120)
+    fleet.kill("grid-0", signal.SIGSTOP)
+    fleet.start_missing()
+    began_s, name = time.monotonic(), REGIONS[1].devices.name[0]
+    fleet.ask("pause", "--zone", TOWN.zones[REGIONS[1].devices.zone[0]], "--for", "1h", *PATIENTLY)
+    darken(fleet, 1)
+    fleet.kill("grid-0", signal.SIGCONT)
+    ahead = tick_of(0)
+    until(lambda: tick_of(0) > ahead + 20)
+    fleet.start_missing()
+    until(lambda: tick_of(1) > ahead + 20 and tick_of(1) >= tick_of(0) - 20)
+    state = until(lambda: (own := fleet.statuses().get(name, {})).get("tick", 0) > ahead and own.get("orders") and own)
+    assert state["orders"][0]["left_s"] > 3600 - (time.monotonic() - began_s) - 2

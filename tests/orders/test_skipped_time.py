@@ -59,7 +59,7 @@ def test_no_host_is_shown_a_tick_that_is_about_to_be_left_behind(others, away_s,
     ids=["watched", "late hosts", "just died", "just back", "no leap", "shared hosts"],
 )
 def test_a_grid_process_leaps_only_while_most_of_its_hosts_see_that(answering, ahead_s, shares_hosts, follows):
-    process = MagicMock(_pace=Pace([1]), _leap_guard=LeapGuard(shares_hosts))
+    process = MagicMock(_pace=Pace([1]), _leap_guard=LeapGuard(() if shares_hosts else {1}), _tick=0)
     process._pace.begin(0, time.monotonic())
     for hosts in answering:
         process._leap_guard.note_tick(hosts, 5)

@@ -28,7 +28,7 @@ from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import Zone
 
 _MOST_THREADS = 1024  # each ends with its deadline, and none must wait for another
-_NAMED = ("cannot_limit", "unreached")
+_NAMED = ("cannot_limit", "unreached", "not_stored", "held_lower")
 _LOGS = ".jsonl", ".log"
 _LOOK_S, _CHECK_S, _MESH_CHECK_S = 0.02, 10.0, 60.0
 _TIMEOUT_S, _MESH_TIMEOUT_S = 10.0, 120.0  # through one box, a zone of 300 takes up to 74 s to confirm

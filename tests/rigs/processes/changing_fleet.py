@@ -116,9 +116,9 @@ class Supervisor:
         with ThreadPoolExecutor(len(names)) as pool:
             list(pool.map(self.stop, names))
 
-    def kill(self, name):
+    def kill(self, name, by=signal.SIGKILL):
         with self._lock, suppress(KeyError):
-            self._running[name].kill()
+            self._running[name].send_signal(by)
 
     def keep_doing(self, action, gap_s, over=None):
         def repeat():

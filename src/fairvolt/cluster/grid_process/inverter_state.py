@@ -29,6 +29,7 @@ from fairvolt.wire.recall import COUNTED
 # In the saved memory.
 _HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED, _STRAYS = "has_ledger", "caught_up_tick", "doubted", "strays"
 _IS_BLANK, _PROVISIONAL, _IS_LAST = "is_blank", "provisional", "is_last"
+_IS_APART = "is_apart"
 _SAVE_ID = "save_id"  # 0 if it may lack a change
 
 
@@ -50,6 +51,8 @@ class InverterState:
         self.first_tick = self.tick = _whole_second_from(found.tick + 1) if found else 0  # `tick` is the next one
         self._has_stepped = self._is_old = False
         self._follows_a_stop = found is not None and bool(found.memory.get(_IS_LAST))  # then no tick was left unsaved
+        # Its ticks may be behind those of another cell, by time that it has lost in a start.
+        self.is_apart = self._is_saved_apart = found is not None and bool(found.memory.get(_IS_APART))
         # The inverters of an earlier release's data, until the hosts have confirmed the installation of each.
         self._strays = np.zeros(0, nameplates.SHOWN)
         if found and self.predates_ledger:
@@ -126,7 +129,7 @@ class InverterState:
         self.tick, self._has_stepped = self.tick + 1, True
         yield from part.for_hosts(measured, self.recollection.may_show(measured, self.tick - 1, saved.tick))
         self._send_counters(measured)
-        if part.urgent_state != self._offered or outdates_a_stop:
+        if part.urgent_state != self._offered or outdates_a_stop or self.is_apart > self._is_saved_apart:
             self._save()
         elif self.tick % TICKS_PER_S == 0:
             read_answers()
@@ -180,6 +183,7 @@ class InverterState:
         state.memory[_IS_BLANK] = np.array(self.recollection.trust.stays_blank)
         state.memory[_PROVISIONAL] = np.array(sorted(self.recollection.trust.provisional), np.int64)
         state.memory[_IS_LAST] = np.array(is_last)
+        state.memory[_IS_APART], self._is_saved_apart = np.array(self.is_apart), self.is_apart
         state.memory[_SAVE_ID] = np.array((secrets.randbits(62) + 1) * self.recollection.knows_every_successor)
         state.memory.update(self._part.motion())
         self._saver.offer(state)

@@ -134,7 +134,6 @@ class GridProcess:
         others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
         self._others = list(others)
         self._pace, self._timing = Pace(self._others, turn_s(folder.cells(), index) * ("launched" in plan)), Timing()
-        self._leap_guard = LeapGuard(shares_hosts=len(folder.cells().of_grid(index).grids) > 1)
         self._round_ticks, self._awaited = 0, set[int]()  # the hosts that answered the last tick, but not this one yet
         self._arriving: list[Join] = []
         self._blocks: list[tuple] = []  # each with its region's number
@@ -231,6 +230,7 @@ class GridProcess:
         voting, await_idle = voters(hosts, self._keepers), partial(self._is_idle.wait, TICK_S)
         elsewhere = set(self._others).difference(map(grid_number, cell.grids))
         self._endpoint.generations.elsewhere = elsewhere
+        self._leap_guard = LeapGuard(elsewhere, state.is_apart)
         outside = OtherCells(CellNames(len(cells), cell.number), elsewhere, self._endpoint.missing)
         company = Company(voting, self._others, send, self._endpoint.wake, planner.plan, await_idle, outside)
         with listening(address):
@@ -435,7 +435,8 @@ class GridProcess:
         for datagram in arrived:
             if datagram.kind == Kind.PACE:
                 elapsed_s, own_s = float(rows_of([datagram], PACE)[0]), self._pace.word(now_s).item()
-                self._pace.hear(datagram.sender, self._leap_guard.allowed(elapsed_s, own_s), now_s)
+                allowed_s = self._leap_guard.allowed(datagram.sender, elapsed_s, own_s, self._tick * TICK_S)
+                self._pace.hear(datagram.sender, allowed_s, now_s)
                 if math.isnan(elapsed_s) and self._pace.origin_s is not None:  # it waits for the beat
                     self._endpoint.send(datagram.sender, Kind.PACE, 0, self._pace.word(now_s))
             elif datagram.kind == Kind.NAME:
@@ -463,6 +464,7 @@ class GridProcess:
         self._is_idle.clear()
         self._awaited, self._answering = self._answering, set()
         self._leap_guard.note_tick(len(self._awaited), len(part.host_rows))
+        self._state.is_apart = self._leap_guard.may_be_apart or (self._state.is_apart and self._beat_tick(tick) > tick)
         for line in self._live_events.lines():
             self._add_event(line)
         part.accept()
