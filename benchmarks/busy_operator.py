@@ -133,7 +133,12 @@ class Operator:
         self.times_s[f"`status --all` that exits with {done.returncode}"].append(time.monotonic() - began_s)
 
     def first_look(self) -> None:
-        for name, state in self.client.all_statuses(time.monotonic() + PATIENCE_S).items():
+        def look() -> dict:  # a controller that is still starting has no rating to tell
+            states = self.client.all_statuses(deadline_s)
+            return {"states": states, "status": "ok" if all("scale" in each for each in states.values()) else "retry"}
+
+        deadline_s = time.monotonic() + PATIENCE_S
+        for name, state in insist(look, deadline_s)["states"].items():
             if "scale" not in state:
                 sys.exit(f"{name} has no status to begin from: {state}")
             self.changed[name] = {"new_scale": state["scale"]}

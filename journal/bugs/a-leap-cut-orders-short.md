@@ -18,6 +18,11 @@ The first version counted answers by the second. Hosts that died within that sec
 A host also noted a leap only for the zones of its own controllers, so a zone whose hosts were down lost it. It now does so for every zone of its store that has an order with time to come.
 A host could also compare ticks with its wall clock across a restart. That was not built: one host that boots with a wrong clock would prolong a whole cell's orders by its time down.
 
-**Left open.** A grid process that restarts together with all of its hosts takes the others' beat at once, and cannot tell a leap from its time down. An order that was given before the site went down is prolonged too, as under a single grid process, whose time stands still. An export limit that was given by hand is not given again in the record.
+**A cell that boots as a whole.** Its grid process took the others' beat before its first tick, where no host could see the leap. On real processes, a pause of an hour lost the 12 s that the cell had been behind.
+A grid process now saves whether a process of another cell may be ahead: that is so from its start until it has heard and joined each one's beat. If it starts on such a save, it goes on from its own tick, and leaps once its hosts watch. Its time down then counts as part of the leap, which only prolongs an order.
+Saving the wall clock would tell the two apart, but a machine often boots with a wrong one.
+The guard had also been off in every cell with several grid processes, which is the layout that `run` takes for 150,000 devices. It now follows its own cell at once, and guards against the others.
 
-**Tests.** `tests/orders/test_skipped_time.py`.
+**Left open.** Hosts that all die in the second of the leap have not saved it. An order that was given before the site went down is prolonged too, as under a single grid process, whose time stands still. An export limit that was given by hand is not given again in the record.
+
+**Tests.** `tests/orders/test_skipped_time.py`, `tests/cluster/test_dark_cells.py`.

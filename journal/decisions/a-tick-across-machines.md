@@ -71,7 +71,7 @@ So many were late [after the hosts' return](../bugs/a-missed-limit-stalls-return
 | 1,000 hosts in four cells | [A quarter of the commands were late](../bugs/greetings-grew-with-the-square.md), and 2.4% after that was mended. With an operator, 5% were. None of 666 changes was lost. A limit took 17 to 24 s and a pause 25 s |
 | 1,000 hosts in one cell | [Hosts crashed](../bugs/a-thread-for-each-name.md). After that was mended, 3.1% were late. The start took over two minutes, as each host links with 999 others. `status --all` took 3.8 s |
 
-The thousand hosts kept their 16 machines 85 to 95% busy, so those late commands say little about a machine for each. In three of the five runs the operator's script stopped at its first `status --all`, which lacked a device's rating. That was not traced, and the script now prints the answer.
+The thousand hosts kept their 16 machines 85 to 95% busy, so those late commands say little about a machine for each. In three of the five runs the operator's script stopped at its first `status --all`, which lacked a device's rating. A controller that is still starting has no rating to tell, and the script did not wait for that. It now does. Those runs were not repeated, so that cause is inferred from the code.
 
 ## What stands in the way
 

@@ -4,7 +4,7 @@ import time
 from datetime import datetime
 
 import pytest
-from orders.test_new_tables import FIRST_ZONE, IDS
+from orders.test_new_tables import FIRST_ZONE, IDS, TABLES, Running
 from orders.test_order_facts import DAY_S, KEY, NOW_S, Bench
 from orders.test_skipped_time import after_a_skip
 from orders.test_stale_views import of_boxes, reply
@@ -194,3 +194,9 @@ def test_another_time_under_the_same_id_is_no_repeat(bench):
         *["refused"] * 2,
         "acknowledged",
     ]
+
+
+def test_a_pause_that_runs_out_before_its_command_ends_is_not_awaited():
+    answer = Running(TABLES).give("pause", id="brief", for_s=1)
+    assert (answer["status"], answer["in_force"], answer["not_yet"]) == ("acknowledged", [], [])
+    assert answer_lines("A", {}, answer, "")[1:] == ["Its time has run out already, so it is no longer in force."]

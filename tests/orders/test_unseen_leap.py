@@ -5,7 +5,7 @@ from rigs.runs.ordered_zones import crash
 from fairvolt.scenario.events import with_events
 
 
-@still_broken("a grid process that boots with all of its hosts cannot tell a leap from its time down")
+@still_broken("a grid process does not know that hosts which have just answered are dead")
 def test_a_pause_lasts_its_time_through_a_leap_while_all_hosts_are_down():
     running = Running(with_events(TABLES, [crash(6.5, [*IDS], 45)]))
     assert running.give("pause", id="crew", for_s=50)["status"] == "acknowledged"

@@ -292,6 +292,8 @@ class Giving:
             answer["cannot_limit"] = flagged("cannot_limit")
             answer |= {key: names for key in ("not_stored", "held_lower") if (names := flagged(key))}
             answer |= {"only_watch": watching} if (watching := flagged("only_watches")) else {}
+        if not (self.orders[0].ended or self.clock.stands(self.orders[0])):
+            answer |= {key: [] for key in ("not_yet", "may_hold_curve") if key in answer} | {"has_run_out": True}
         if "for_s" in self.fields or "in_s" in self.fields:
             wrong = (reply for reply in replies if reply.get("devices") and not self._is_on_time(reply))
             answer["wrong_clock"] = [name for reply in wrong for each in reply["devices"] for name in _names_in(each)]
@@ -327,8 +329,3 @@ def _names_in(state: Json) -> list[str]:
 
 def _named_by(states: Iterable[Json]) -> set[str]:
     return set().union(*map(_names_in, states))
-
-
-def held_in(heard: Sequence[Json]) -> dict[Key, Fact]:
-    texts = {text for reply in heard for text in reply["signed"]}
-    return {fact.key: fact for fact in sorted(map(fact_from_text, texts))}

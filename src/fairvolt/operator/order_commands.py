@@ -209,6 +209,8 @@ def answer_lines(zone: str, fields: Json, answer: Json, again: str) -> list[str]
         what = ", ".join("{order} {id}".format(**order).replace("_", "-") for order in answer["orders"])
         disks = f"{answer['disks']} disks" if answer["disks"] > 1 else "the zone's only disk, and is lost if that is"
         lines = [f"{zone}: acknowledged: {'the end of ' * ('ends' in fields)}{what} is on {disks}"]
+    if answer.get("has_run_out"):
+        return [*lines, "Its time has run out already, so it is no longer in force."]
     bound = sum(len(answer[key]) for key in ("in_force", "not_yet", "no_answer"))
     in_s = answer["orders"][0].get("in_s")
     held = "Kept for later by" if in_s else "Held by" if fields.get("standing") else "In force on"

@@ -15,6 +15,7 @@ from fairvolt.cluster.grid_process.noted_orders import NotedOrders, names_in
 from fairvolt.cluster.grid_process.operator_watch import IS_STARTING, OperatorWatch
 from fairvolt.cluster.grid_process.share import GridShare
 from fairvolt.cluster.grid_process.undone_orders import recorded_orders, standing_orders
+from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.orders.order import Order, OrderKind, order_in, orders_in, sweep_of
 from fairvolt.control.orders.superseding import span_of
 from fairvolt.errors import InputError
@@ -25,7 +26,6 @@ from fairvolt.host.order_desk import fact_from_text
 from fairvolt.keys.credential import Credential
 from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
-from fairvolt.operator.giving import held_in
 from fairvolt.operator.log import Json
 from fairvolt.record.limits import is_limit, note_limits
 from fairvolt.record.operator_absences import note_unreached
@@ -157,7 +157,7 @@ class MissedOrders:
 
 def posted(recorded: Sequence[Event], zone: str, number: int, reply: Json) -> list[Json]:
     """Two events, as for an order that a command gave: from when it may have been given, and who has it now."""
-    now_s, held, lines = reply["clock_s"], orders_in(held_in([reply])), []
+    now_s, held, lines = reply["clock_s"], orders_in(_held_in(reply)), []
     for line in missed(recorded, zone, number, reply, round(now_s * TICKS_PER_S)):
         id_ = order_id(line["ends"][0] if "ends" in line else line["id"])
         given_s = max((order.given_s for order in held if order.id == id_), default=now_s)
@@ -169,7 +169,7 @@ def posted(recorded: Sequence[Event], zone: str, number: int, reply: Json) -> li
 
 def missed(recorded: Sequence[Event], zone: str, number: int, reply: Json, tick: int) -> list[Json]:
     """The events that one host's reply adds at that tick, of those signed by then."""
-    held, at_s = held_in([reply]), tick / TICKS_PER_S
+    held, at_s = _held_in(reply), tick / TICKS_PER_S
     recorded = [event for event in recorded if event.fields["zone"] == zone]
     known = {order_id(with_id(event)["id"]) for event in recorded if "ends" not in event.fields}
     orders, sweep = [order for order in orders_in(held) if order.given_s <= at_s], sweep_of(number, held)
@@ -209,3 +209,7 @@ def _as_given(order: Order, running: Sequence[Json], at_s: float) -> list[Json]:
     if order.kind == OrderKind.OPT_OUT:  # the member's own host tells of it
         return [fields | {"member": each["device"]} for each in running if each["id"] == order.terms]
     return [fields]
+
+
+def _held_in(reply: Json) -> dict[Key, Fact]:
+    return {fact.key: fact for fact in sorted(map(fact_from_text, reply["signed"]))}
