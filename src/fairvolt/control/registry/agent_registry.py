@@ -44,9 +44,7 @@ class AgentRegistry(Registry):
         self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
         ids = frozenset(fleet.neighbors[fleet.neighbors != NOBODY].tolist())
         self._witnesses, self._has_had_lease = Witnesses(ids, nonce), False
-        # A roll call would otherwise leave the copies too little of the radio.
-        calls_roll = self._witnesses.can_leave_one_out or len(ids) == 1
-        self.transport = Transport(_BURST, len(ids) if calls_roll else BROADCAST_COST)
+        self.transport = Transport(_BURST, min(len(ids), BROADCAST_COST))
         self.transport.tune(fleet.settings)
         self._submitted_ticks: dict[Request, int] = {}
         self._held: list[Answer] = []
