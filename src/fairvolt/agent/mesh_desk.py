@@ -136,7 +136,7 @@ class MeshDesk:
             code, body = retry(f"its clock is {lead_s:+,.0f} s from the office's, so it takes no change by radio")[:2]
         else:
             code, body = self._ask_api(path, key.opened(message) if isinstance(message, str) else message, asker)
-        if self._box.number not in ask.boxes and not body.get("devices"):
+        if self._box.number not in ask.boxes and not (body.get("devices") or body.get("relays")):
             return
         if "clock_s" in body:  # as a lead, and the same for all that are on time
             lead_s += body["clock_s"] - time.time()
@@ -177,4 +177,4 @@ def _is_under_way(path: str, message: Json | None, answer: Json, is_first: bool)
     orders = filter(None, (order_in(fact_from_text(text)) for text in message.get("signed", ()) if states))
     pauses = [(f"{order.id:08x}", not order.ended) for order in orders if order.kind == OrderKind.PAUSE]
     is_obeyed = all((id_ in each["in_force"]) == stands for id_, stands in pauses for each in states)
-    return not is_obeyed or any(is_first or not each["saved"] for each in states)
+    return not is_obeyed or any(is_first or not each["saved"] for each in (*states, *answer.get("relays", ())))

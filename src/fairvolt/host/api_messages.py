@@ -30,7 +30,7 @@ SWITCHES_PATH = "/v1/switches"
 INSTALL_PATH = "/v1/installations"
 
 ALL_BRIEFLY = {"all": True}  # asks for every status, with no list of orders repeated
-FOCUS_FIELDS = "about", "ahead"  # of a message about orders. Earlier releases refuse them
+FOCUS_FIELDS = "about", "ahead", "relays"  # of a message about orders. Earlier releases refuse them
 
 _FIELDS = {"id", "device", "kind", "scale", "kva", "reseed", "seen_version"}
 

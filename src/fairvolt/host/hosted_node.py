@@ -202,7 +202,8 @@ class HostedNode:
 
         So nothing is called saved until the disk is known to be synced.
         """
-        for holder in () if self.disk.is_synced() else (*answer.get("devices", ()), *answer.get("stores", ())):
+        holders = (holder for sort in ("devices", "stores", "relays") for holder in answer.get(sort, ()))
+        for holder in () if self.disk.is_synced() else holders:
             holder["saved"] = False
         return answer
 

@@ -32,6 +32,7 @@ class OrderRequest(NamedTuple):
     is_giving: bool = False  # it has a list of `signed` orders, even if that is empty as yet
     is_passed_on: bool = False  # from machines that hold them, by the holder of operator-key
     focus: Focus | None = None  # without one, all of the zone's orders are told
+    is_for_relays: bool = False  # the zone has too few disks, so a box that only passes on its frames keeps them too
 
     @property
     def has_pause(self) -> bool:
@@ -63,7 +64,9 @@ def parse_orders(message: Mapping[str, Any]) -> OrderRequest:
     if not (isinstance(ids := message.get("about", []), list) and all(type(each) is int for each in ids)):
         raise InputError("`about` must be a list of orders' ids, as numbers")
     focus = Focus(frozenset(ids), bool(message.get("ahead"))) if "about" in message else None
-    return OrderRequest(zone, facts, via, False, "signed" in message, "passed_on" in message, focus)
+    return OrderRequest(
+        zone, facts, via, False, "signed" in message, "passed_on" in message, focus, "relays" in message
+    )
 
 
 def parse_zones(message: Mapping[str, Any]) -> list[OrderRequest]:
@@ -87,7 +90,9 @@ def answer_orders(
     running = node.ids[rows[node.running[rows]]].tolist()
     if len(rows) and not orders.public_key:
         return {"status": "refused", "reason": "it has no operator's key yet: see `fairvolt allow-orders --help`"}
-    now_s = orders.clock_s(tick)
+    may_relay = request.is_for_relays and orders.public_key and not (len(rows) or node.keeping.stores)
+    relays = node.ids[facts.follows(zone) & node.running].tolist() if may_relay else []
+    now_s, running = orders.clock_s(tick), running + relays
     held, left_out = _in_focus(node, hosts, request, running, now_s)
     if reason := _why_refused(node, request, held, now_s, is_concerned=bool(len(rows))):
         return {"status": "refused", "reason": reason}
@@ -108,6 +113,8 @@ def answer_orders(
             _file(node, hosts, request._replace(via=None))
     answer = {"status": "heard", "clock_s": now_s, **votes(node, hosts, request.facts)}
     answer["devices"] = states.of(rows, flags, request.facts, request.is_brief, request.focus)
+    if relays:
+        answer["relays"] = [{"saved": all(facts.is_saved(each, fact) for fact in request.facts)} for each in relays]
     if is_news:
         held, left_out = _in_focus(node, hosts, request, running, now_s)
     answer["signed"] = [fact.encode().hex() for fact in held]

@@ -106,6 +106,16 @@ def counted_with_stores(states: Collection[Json], hosts: Collection[int], votes:
     return {"witnesses": own["witnesses"]} | votes.answer
 
 
+def counted_with_relays(counted: Json, replies: Sequence[Json]) -> Json:
+    """A zone of one or two boxes has too few disks. The neighbors that answer make up for that."""
+    if counted["status"] != "acknowledged" or not (
+        relays := [each for own in replies for each in own.get("relays", ())]
+    ):
+        return counted
+    disks = counted["disks"] + sum(each["saved"] for each in relays)
+    return counted | {"disks": disks} | too_few(disks, copies(counted["disks"] + len(relays)))
+
+
 def too_few(disks: int, needed: int) -> Json:
     reason = f"only {disks} of the {needed} disks that it needs hold it"
     return {"status": "retry", "reason": reason} if disks < needed else {}

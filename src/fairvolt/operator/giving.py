@@ -23,7 +23,7 @@ from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.api_server import BODY_LIMIT_BYTES
 from fairvolt.host.order_desk import ENDED, TAKEN, fact_from_text
 from fairvolt.keys.signer import Signer, name_of, origin_of
-from fairvolt.operator.counting import MACHINE, UNASKED, StoreVotes, counted_with_stores
+from fairvolt.operator.counting import MACHINE, UNASKED, StoreVotes, counted_with_relays, counted_with_stores
 from fairvolt.operator.drafting import Draft, NoneFound, NotFound, Refused, has_enough_clocks
 from fairvolt.operator.limit_drafts import Period, is_repeat
 from fairvolt.operator.log import Json
@@ -31,7 +31,7 @@ from fairvolt.operator.roster import Roster
 from fairvolt.operator.zone_clock import ZoneClock, clock_of
 from fairvolt.operator.zone_view import Standing, ZoneView, listed_ids
 from fairvolt.scenario.order_events import MOST_RESUMED, order_id
-from fairvolt.store.quorums import may_hide_copies
+from fairvolt.store.quorums import OTHER_COPIES, may_hide_copies
 from fairvolt.wire.zones import Zone
 
 _ROOM_FOR_ORDERS = BODY_LIMIT_BYTES - 500  # in one request, beside the name of a device
@@ -90,7 +90,8 @@ class Giving:
     @property
     def message(self) -> Json:
         via = {"device": self.fields["via"]} if "via" in self.fields else {}
-        return {"zone": self.zone.number, "signed": self._signed, **via, **self._focus}
+        relays = {"relays": True} if len(self.zone.hosts) <= OTHER_COPIES and not via else {}
+        return {"zone": self.zone.number, "signed": self._signed, **via, **self._focus, **relays}
 
     @property
     def _focus(self) -> Json:
@@ -270,8 +271,9 @@ class Giving:
         def flagged(key: str) -> list[str]:
             return among(_named_by(each for each in live if each.get(key)))
 
+        disks = counted_with_stores(told, self.zone.hosts, self.votes, "via" in self.fields)
         answer: Json = {
-            **counted_with_stores(told, self.zone.hosts, self.votes, "via" in self.fields),
+            **counted_with_relays(disks, replies),
             "orders": [
                 order.described() | {"until_s": order.until_s} | self.clock.described(order) for order in self.orders
             ],

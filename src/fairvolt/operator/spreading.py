@@ -72,7 +72,7 @@ class _Progress:
         answer, self.is_just_drafted = errand.answer, errand.is_drafted and not was_drafted
         self._vain_rounds = self._vain_rounds + 1 if answer["status"] == "retry" and errand.message == message else 0
         self.is_stalled = self._vain_rounds >= (_USUAL_ROUNDS if errand.is_drafted else 1)
-        own = {*errand.hosts, *(reply[MACHINE] for reply in replies if reply.get("devices"))}
+        own = {*errand.hosts, *(reply[MACHINE] for reply in replies if reply.get("devices") or reply.get("relays"))}
         asks_all = not self._has_agents and (self.is_stalled if own else any("devices" not in each for each in replies))
         self.hosts = [host for host in self._everybody if asks_all or host in own]
         self.is_in_a_hurry = self.is_just_drafted or (answer["status"] == "retry" and errand.votes.lacks_only_a_round)

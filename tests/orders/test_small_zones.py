@@ -1,0 +1,80 @@
+"""An order to a zone of one or two boxes is also on the disks of their neighbors in other zones."""
+
+from dataclasses import replace
+
+import pytest
+
+pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
+pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
+
+from drill_agents import Street
+from orders.test_order_facts import KEY
+from rigs.drills.agent_links import LinkedStreet
+
+from fairvolt.control.orders.signatures import public_key_of
+from fairvolt.host.order_desk import parse_orders
+from fairvolt.operator.giving import Giving
+from fairvolt.operator.spreading import _Progress
+from fairvolt.units import SOLAR
+from fairvolt.wire.zones import Zone
+
+BOXES, SMALL, LARGE = 5, 1, 0
+
+
+@pytest.fixture(params=[1, 2])
+def members(request):
+    return [*range(request.param)]
+
+
+@pytest.fixture
+def street(members, tmp_path, monkeypatch):
+    def in_two_zones(street, device, settings_of=Street._settings):
+        own, other = (SMALL, LARGE) if device in members else (LARGE, SMALL)
+        (settings := settings_of(street, device)).controller[["kind", "zone"]] = SOLAR, own
+        return replace(settings, operator_public_key=public_key_of(KEY), relays=[other])
+
+    monkeypatch.setattr(Street, "_settings", in_two_zones)
+    with LinkedStreet(BOXES, tmp_path, monkeypatch) as street:
+        assert street.run(30, lambda: all(box._node.registry.is_current for box in street.boxes))
+        yield street
+
+
+def ask(street, at, message):
+    if (box := street.latest[at]).frozen:
+        return {"status": "retry", "reason": "no answer"}
+    return box._node.take_orders(parse_orders(message), {f"{at}": at})
+
+
+def give(street, members, fields, rounds=8):
+    giving = Giving(fields, Zone(SMALL, {f"{each}": each for each in members}, members), KEY)
+    progress = _Progress(giving, range(BOXES), has_agents=True)
+    for _ in range(rounds):
+        progress.take([ask(street, at, giving.message) for at in progress.hosts], None, gives_up=False)
+        if giving.answer["status"] == "acknowledged":
+            break
+        street.run(0.3)
+    return giving.answer
+
+
+def test_a_limit_that_was_given_in_a_radio_outage_outlasts_the_zones_disks(street, members):
+    for at in members:
+        street.latest[at].cut_off = True
+    answer = give(street, members, {"order": "limit", "id": "usual", "share": 0.4, "standing": True})
+    assert (answer["status"], answer["in_force"]) == ("acknowledged", [*map(str, members)])
+    for at in members:
+        street.latest[at].close()
+        street.start(at, keeps_disk=False)
+    assert street.run(30, lambda: street.latest[0]._driver.limit_wanted == pytest.approx(0.4))
+    assert answer["disks"] == BOXES
+
+
+def test_with_all_neighbors_down_the_answer_counts_the_zones_own_disks(street, members):
+    for at in range(len(members), BOXES):
+        street.latest[at].frozen = True
+    answer = give(street, members, {"order": "pause", "id": "crew"})
+    assert (answer["status"], answer["disks"]) == ("acknowledged", len(members))
+
+
+def test_neighbors_do_not_stand_in_for_a_box_of_the_zone(street, members):
+    street.latest[0].frozen = True
+    assert give(street, members, {"order": "pause", "id": "crew"})["status"] == "retry"
