@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 from keys.test_true_answers import preparer
-from known_faults import assert_mended, still_broken
 from rigs.processes.changing_fleet import cloudy_town, succeeds
 from rigs.processes.keyed_machines import Machines
 from rigs.processes.real_cluster import logged, until
@@ -69,7 +68,7 @@ def test_a_new_host_refuses_a_token_that_was_revoked_between_its_prepare_and_its
         until(lambda: "ann was revoked" in call(addresses.hosts[3], access, KEYS_PATH, None, 10)[1].get("reason", ""))
 
 
-@pytest.mark.parametrize("has_tokens", [True, pytest.param(False, marks=still_broken("`prepare` asks no box"))])
+@pytest.mark.parametrize("has_tokens", [True, False])
 def test_no_new_box_gets_a_void_key(tmp_path, capsys, has_tokens):
     with Machines(tmp_path, boxes=[4]) as boxes:
         store, last = boxes.folder.keys, boxes.all[-1]
@@ -90,4 +89,4 @@ def test_no_new_box_gets_a_void_key(tmp_path, capsys, has_tokens):
             assert "First run `fairvolt keys`" in capsys.readouterr().err and boxes.do("keys") == 0
         prepare(5)
         badge = store.credential(boxes.folder.machines()[4]).link.badge
-        assert_mended(not boxes.keyrings[last].revocations.voids(badge), badge.serial)
+        assert not boxes.keyrings[last].revocations.voids(badge)

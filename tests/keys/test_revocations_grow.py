@@ -308,7 +308,6 @@ def test_keys_says_that_a_copy_lacks_an_edition(machines, capsys):
     assert "outdated" in "".join(capsys.readouterr())
 
 
-@still_broken("the repeat finds the reissue in its own folder, and tells nobody")
 def test_a_copy_gets_a_new_token_whose_command_was_killed_and_repeated(machines, backup, monkeypatch):
     assert machines.do("revoke", "operator") == 0
     with monkeypatch.context() as cut, pytest.raises(ZeroDivisionError):
@@ -318,4 +317,4 @@ def test_a_copy_gets_a_new_token_whose_command_was_killed_and_repeated(machines,
     codes = machines.codes((path := backup.keys.token_path("operator")).read_text().strip())
     assert machines.do("token", "operator", folder=backup.path) == 0
     assert machines.codes(path.read_text().strip()) == {200}
-    assert_mended(codes == {200}, codes)
+    assert codes == {200}

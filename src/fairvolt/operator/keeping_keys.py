@@ -283,12 +283,10 @@ class KeyKeeper:
             raise InputError(f"{name!r} has a key that allows more, and would go on counting; revoke that first")
         serial = self.revocations.serial_to_issue(person(name))
         self.store.write_token(self.authority.token(name, right, serial, scope))
-        if (
-            name in USUAL_TOKENS
-            and self.revocations.names(holder := person(name))
-            and not self.revocations.is_reissued(holder)
-        ):
-            self._tell_of_reissue(holder)
+        if name in USUAL_TOKENS and self.revocations.names(holder := person(name)):
+            if not self.revocations.is_reissued(holder):
+                self._keep(self.revocations.with_reissued([holder]))
+            self.spread(0)  # also in a repeat, since the first try may have been cut short just here
 
     def spread(self, deadline_s: float) -> Spread:
         """Sends the revocations to every machine that answers, until enough have saved them.
