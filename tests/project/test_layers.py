@@ -6,7 +6,7 @@ from pathlib import Path
 import fairvolt
 
 LAYERS = """
-    version errors units signals files memory logs saving progress compiled array_types array_files
+    version errors units signals files memory logs saving user_notes progress compiled array_types array_files
     chance table workers precompile serving
     scenario grid record opendss store control radio keys
     audit commissioning wire host operator gateway agent web simulation cluster launch

@@ -13,6 +13,7 @@ from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.errors import InputError, require_format
 from fairvolt.files import sync
 from fairvolt.logs import log
+from fairvolt.user_notes import is_rehearsed, note, noted
 
 FORMAT = 4  # the releases of formats 2 and 3 cannot read all that the records beside it hold
 FILE_NAME = "agent.json"
@@ -24,6 +25,22 @@ _OF = "-of-"
 
 def owner_of(settings: AgentSettings) -> str:
     return f"{settings.id}{_OF}{settings.cluster}"
+
+
+def refuse_a_second_cluster(folder: Path, settings: AgentSettings) -> None:
+    """New settings on new data would drive the inverter without its deratings. So a box notes where its data is."""
+    host, port = settings.inverter.address
+    if is_rehearsed(host):
+        return
+    key = f"data of {settings.name} {host} {port} {settings.inverter.unit}".encode()
+    for earlier in [] if (folder / FILE_NAME).exists() else noted([key]):
+        if _cluster_of(earlier) not in (None, settings.cluster):
+            raise InputError(
+                f"{folder}: is new, and this box has run in another cluster, whose deratings and retirements are in "
+                f"{earlier}. Prepare the boxes into their earlier folder, or remove that data to forget those"
+            )
+    with contextlib.suppress(OSError):  # its root may be read-only
+        note(key, folder)
 
 
 def claim_folder(folder: Path, owner: str) -> Inheritance:
@@ -65,6 +82,12 @@ def forget_inheritance(folder: Path, owner: str) -> None:
         os.fsync(file.fileno())
     draft.replace(path)
     sync(folder)
+
+
+def _cluster_of(folder: Path) -> str | None:
+    with contextlib.suppress(OSError, ValueError, TypeError, KeyError):
+        return str(json.loads((folder / FILE_NAME).read_bytes())["owner"]).partition(_OF)[2]
+    return None
 
 
 def _whose(found: str, owner: str) -> str:

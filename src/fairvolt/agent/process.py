@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from fairvolt.agent.controller import AgentNode
-from fairvolt.agent.data_folder import claim_folder, forget_inheritance, owner_of
+from fairvolt.agent.data_folder import claim_folder, forget_inheritance, owner_of, refuse_a_second_cluster
 from fairvolt.agent.driver import Driver
 from fairvolt.agent.engagement import parse_engagement
 from fairvolt.agent.mesh_desk import MeshDesk
@@ -86,6 +86,7 @@ class AgentProcess:
             self._endpoint = Endpoint(settings.id, settings.listen, keyring, generation)
             held.callback(self._endpoint.close)
             try:
+                refuse_a_second_cluster(data, settings)
                 inherited = claim_folder(data, owner_of(settings))
             except OSError as error:
                 raise InputError(f"{data}: cannot keep data here: {error.strerror}") from error
