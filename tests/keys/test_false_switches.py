@@ -6,7 +6,6 @@ from itertools import combinations
 
 import numpy as np
 import pytest
-from known_faults import assert_mended, still_broken
 from rigs.boxes.inverter_bench import Quirks, bench
 from rigs.grids.switched_grids import two_feeders
 from rigs.processes.credentials import AUTHORITY, keyring_of
@@ -15,7 +14,7 @@ from rigs.processes.real_cluster import started, until
 from fairvolt.cli import main
 from fairvolt.cluster.prepare_agents import prepare_agents, site
 from fairvolt.commissioning.commission import commission
-from fairvolt.control.facts.fact import is_fact
+from fairvolt.control.facts.fact import NO_ZONE, Fact, FactKind, is_fact
 from fairvolt.control.facts.holder import Holder
 from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.node import Inputs, Node
@@ -120,7 +119,7 @@ def test_so_does_one_that_the_operator_told_it_first():
 def test_so_does_one_that_an_earlier_release_stored():
     row = Row()
     for node, _ in row.boxes.values():
-        node.facts.note_switch = None
+        node.facts.vouched = None
     row.tell("open", THIEF)
     row.restart(*BOXES)
     row.tell("closed", THIEF)
@@ -128,57 +127,63 @@ def test_so_does_one_that_an_earlier_release_stored():
     assert row.beliefs == {"open"}
 
 
-@still_broken("only the boxes that had it from the thief know that")
 def test_a_lie_ends_though_those_who_first_heard_it_are_gone():
     row = Row()
     row.tell("open", THIEF)
     del row.boxes[0], row.boxes[2]
     row.revoke()
-    assert_mended(row.beliefs == {"closed"}, row.beliefs)
+    assert row.beliefs == {"closed"}
 
 
-@still_broken("only the box that was told a state can vouch for it")
 def test_a_true_state_stays_though_the_box_that_was_told_it_has_lost_its_disk():
     row = Row()
     row.tell("open", 0)
     row.disks[0].clear()
     row.restart(0)
     row.revoke()
-    assert_mended(row.beliefs == {"open"}, row.beliefs)
+    row.boxes[0][0].facts.compare_with(0, 2, LIE.zones[0])  # as it would on hearing a frame, which these boxes lack
+    row.run()
+    assert row.beliefs == {"open"}
 
 
-def host_of(device):
-    rows = np.array([device])
-    node = Node(FLEET.take(rows), find_rule("local"), Placement.of(FLEET, np.arange(6), 6).take(rows))
-    node.load(np.array([0]), [], np.array([False]))
-    return node
+@pytest.mark.parametrize("sender", [THIEF, 3])
+@pytest.mark.parametrize("value", [b"\0", bytes([255] * 8 + [0]), bytes([127] * 8 + [0])])
+def test_an_unsigned_lie_ends_too_in_whatever_name_it_came(sender, value):
+    row, thief = Row(), Holder(THIEF)
+    row.tell("closed", 3)
+    thief.hold(lie := LIE._replace(version=2**63, value=value))
+    thief.tell([lie.key], is_news=True)
+    row.boxes[0][0].facts._read(0, Mail(sender, 0, thief.next_letter()))
+    row.run()
+    row.restart(*BOXES)
+    row.revoke()
+    assert row.beliefs == {"closed"} and all(
+        node.facts.held_by(box)[LIE.key].version == 1 for box, (node, _) in row.boxes.items()
+    )
 
 
-def letter_with(fact):
-    (sender := Holder(THIEF)).hold(fact)
-    sender.tell([fact.key], is_news=True)
-    return sender.next_letter()
+def test_a_state_that_was_told_to_a_box_of_an_earlier_release_spreads_and_outlasts_its_upgrade():
+    row = Row()
+    row.boxes[0][0].facts.vouched = None
+    row.tell("open", 0)
+    assert row.beliefs == {"open"}
+    note = Fact(FactKind.HEARSAY.value, LIE.subject, 0, (NO_ZONE,), bytes(8) + (1).to_bytes(8) + LIE.value).entry(0)
+    row.disks[0][note[:3]] = note
+    row.restart(0)
+    row.revoke()
+    assert row.beliefs == {"open"}
 
 
-def outlasts_its_host(fact):
-    carrier = RevocationFacts(node := host_of(0), keyring := keyring_of(0))
-    node.facts._read(0, Mail(THIEF, 0, letter_with(fact)))
-    assert fact in node.facts.held_by(0).values()
-    keyring.take_revocations(AUTHORITY.signed(Revocations().without([THIEF])))
-    carrier.tend()
-    return fact in node.facts.held_by(0).values()
-
-
-@still_broken("it is the very letter of the next test")
-def test_a_hosts_lie_ends_with_its_revocation():
-    assert_mended(not outlasts_its_host(LIE), LIE)
-
-
-def test_a_true_state_that_was_told_through_a_host_outlasts_its_revocation():
-    request = parse_switch({"switch": "S1", "state": "open", "version": LIE.version, "device": "roof"})
-    answer_switch(honest := host_of(THIEF), 0, request, {"roof": THIEF})
-    told = honest.facts.held_by(THIEF)[LIE.key]
-    assert letter_with(told) == letter_with(LIE) and outlasts_its_host(told)
+def test_a_voucher_for_a_false_closing_ends_with_it():
+    row = Row()
+    row.tell("open", THIEF, version=2**63)
+    row.boxes[THIEF][0].facts.conclude(
+        THIEF, voucher := Fact(FactKind.IN_SERVICE.value, LIE.subject, 2**63, LIE.zones, b"")
+    )
+    row.run()
+    assert voucher.key in row.boxes[3][0].facts.held_by(3)
+    row.revoke()
+    assert not any(voucher.key in node.facts.held_by(box) for box, (node, _) in row.boxes.items())
 
 
 @pytest.mark.parametrize("broadcasts", [False, True])

@@ -24,7 +24,7 @@ def main(args: argparse.Namespace) -> int:
     is_plain = args.device in (None, *client.names()) and not client.is_contested(args.device)
     answer = {} if is_plain else client.status(args.device)
     via = answer.get("device", args.device)
-    telling = SwitchTelling(args.switch, state, via, cluster_folder(args).zones().values())
+    telling = SwitchTelling(args.switch, state, via, cluster_folder(args).zones().values(), client.token())
     if answer.get("status") != "refused":
         with sending("Repeat the command"):
             answer = give(client, telling, lambda: time.monotonic() > deadline_s)

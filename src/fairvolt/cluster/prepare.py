@@ -231,6 +231,7 @@ def _share_writers(
             radio_events=[event.among(in_range) for event in on_air],
             faults=[fault for fault in own_faults if fault.ids],
             switch_reports=[report for report in reports if not ids.isdisjoint(report.hearers)],
+            map_hosts=[np.unique(host[np.isin(scenario.devices.zone, each.all_zones)]).tolist() for each in own.maps],
         )
         write_share(share, folder.share_path(index))
 

@@ -81,6 +81,14 @@ class AreaMap:
     def switches(self) -> list[str]:
         return self.scenario.line_switches.name.tolist()
 
+    @property
+    def ids(self) -> Array:
+        return self.scenario.devices.id
+
+    @property
+    def all_zones(self) -> Array:
+        return np.union1d(self.zones, self.concerns[self.concerns != NOBODY])
+
     def report(self, switch: str, closed: bool, version: int) -> Fact | None:
         if switch not in self.switches:
             return None

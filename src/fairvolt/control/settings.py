@@ -216,6 +216,14 @@ class WireMap(Protocol):
     def report(self, switch: str, closed: bool, version: int) -> Fact | None:
         """None if it has no switch of that name."""
 
+    @property
+    def ids(self) -> Array:
+        """Of the devices on it."""
+
+    @property
+    def all_zones(self) -> Array:
+        """Its own, and those that any of its switches concerns."""
+
     def usual_states(self) -> dict[Key, bytes]: ...
 
     def moved(self, facts: Mapping[Key, Fact]) -> frozenset[str]:

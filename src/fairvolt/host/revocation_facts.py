@@ -1,20 +1,23 @@
 """Carries the revocations between a machine's keyring and the others: a host's store, or a box's radio."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 
 from fairvolt.control.facts.as_items import Kept
 from fairvolt.control.facts.fact import NO_ZONE, Fact, FactKind
-from fairvolt.control.facts.hearsay import Hearsay
+from fairvolt.control.facts.keeping import HostStore
+from fairvolt.control.facts.switch_keepers import BoxKeeper, HostKeeper, Speakers
 from fairvolt.control.node import Node
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.host.notary import HostNotary
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.revocations import signed_list
+from fairvolt.keys.switch_signer import MachineSignatory
 
 
 class RevocationFacts:
-    def __init__(self, node: Node, keyring: Keyring) -> None:
+    def __init__(self, node: Node, keyring: Keyring, speakers: Mapping[int, Speakers] | None = None) -> None:
+        """A host gives the `speakers` of its switches."""
         self._node, self._keyring = node, keyring
         self._given: tuple[Fact, ...] = ()
         node.facts.admits = partial(self._admits, node.facts.admits)
@@ -22,26 +25,27 @@ class RevocationFacts:
         node.keeping.notary = HostNotary(keyring)
         held = (fact for device in node.ids.tolist() for fact in node.facts.held_by(device).values())
         self._read({*held})
-        self._hearsay, self._tended = None, keyring.revocations  # a letter may have come in before any later ones
+        self._signatory = MachineSignatory(keyring)
+        self._switch_keeper: BoxKeeper | HostKeeper | None = None
+        node.keeping.on_start = partial(self._begin_with, speakers or {})
         if node.poll:
-            usual = {key: state for wires in node.fleet.maps for key, state in wires.usual_states().items()}
-            self._hearsay = Hearsay(node.facts, int(node.ids[0]), usual, lambda box: self._tended.least(box))
+            self._switch_keeper = BoxKeeper(node.facts, self._signatory, int(node.ids[0]))
             node.seal.key = lambda: keyring.credential.record_key
 
-    def read_store(self) -> None:
-        """Once it is open."""
-        for store in self._node.keeping.stores.values():
-            self._read(store.on_shelf(NO_ZONE))
-
     def tend(self) -> None:
-        if self._hearsay:
-            self._tended = self._keyring.revocations
-            self._hearsay.tend(self._tended.is_revoked_since)
+        if (revocations := self._keyring.revocations) is not self._signatory.revocations:
+            self._signatory.revocations = revocations
+            if self._switch_keeper:
+                self._switch_keeper.take_back()
         if (own := self._keyring.credential).revocations.version and own.lists != self._given:
             self._given = own.lists
             self._node.read_leaps()
             for fact in (own.revocations, *map(_wrapped, own.rivals)):
                 self._spread(fact)
+
+    def _begin_with(self, speakers: Mapping[int, Speakers], store: HostStore) -> None:
+        self._read(store.on_shelf(NO_ZONE))
+        self._switch_keeper = HostKeeper(self._node.facts, self._signatory, store, speakers)
 
     def _spread(self, fact: Fact) -> None:
         for store in (stores := self._node.keeping.stores).values():

@@ -37,6 +37,7 @@ class Share:
     faults: list[Fault]
     switch_reports: Sequence[SwitchReport] = ()
     stage: tuple[int, int] = (0, 0)  # its edition, and the number of its placement
+    map_hosts: Sequence[Sequence[int]] = ()  # for each of its maps, the hosts of all those zones
 
 
 def write_share(share: Share, path: Path) -> None:
@@ -54,6 +55,7 @@ def write_share(share: Share, path: Path) -> None:
         "radio": asdict(share.radio),
         "events": [*map(event_entry, share.radio_events), *map(event_entry, share.faults)],
         "switch_reports": share.switch_reports,
+        "map_hosts": share.map_hosts,
         "maps": [each.text() for each in fleet.maps],
     }
     regulating: dict[str, Any] = {} if fleet.regulating is None else {"switching": fleet.regulating}
@@ -92,6 +94,7 @@ def read_share(path: Path) -> Share:
         placement=placement,
         stage=tuple(rest.get("stage", (0, 0))),
         names=rest["names"],
+        map_hosts=rest.get("map_hosts", ()),
         grids=rest["grids"],
         radio=RadioSettings(**rest["radio"] | {"delay_ms": tuple(rest["radio"]["delay_ms"])}),
         radio_events=[event for event in events if isinstance(event, RadioEvent)],

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 from fairvolt.control.facts.as_items import Kept
 from fairvolt.control.facts.fact import Fact, FactKind, decoded
+from fairvolt.control.facts.switch_words import bare
 from fairvolt.control.node import Node
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import name_field, refuse_unknown_fields
@@ -18,7 +19,7 @@ class SwitchRequest(NamedTuple):
     closed: bool | None  # None only asks
     version: int | None  # None dates it on arrival
     via: str | None  # the only controller to be told; the others hear it by radio
-    awaited: Fact | None = None  # as an answer has given it: a host says whether its store has synced that
+    awaited: Fact | None = None  # as an answer has given it, or signed: a host says whether it has synced that
     passed_on: tuple[Fact, ...] | None = None  # in place of all that: states that another box holds, if any
     teller: int | None = None  # that box
 
@@ -76,6 +77,14 @@ def _answer_held(node: Node, passed_on: Sequence[Fact], teller: int | None) -> d
     }
 
 
+def _signed(node: Node, state: Fact, offered: Fact | None) -> Fact:
+    """By the caller if it has, and otherwise by this machine."""
+    if not (vouched := node.facts.vouched):
+        return state
+    by_caller = vouched(offered, None, True) if offered and bare(offered) == state else None
+    return by_caller or vouched(state, None, True) or state
+
+
 def answer_switch(
     node: Node, version_now: int, request: SwitchRequest, ids: Mapping[str, int], hosts: Sequence[int] = ()
 ) -> dict[str, Any]:
@@ -104,11 +113,15 @@ def answer_switch(
     if request.closed is not None:
         told = [device for device in running if request.via in (None, names[device])]
         # A box that has heard it by radio is given it too, and so has it at first hand.
-        confirmed = [device for device in running if node.poll and facts.held_by(device).get(fact.key) == fact]
+        held = {device: facts.held_by(device).get(fact.key) for device in running if node.poll}
+        confirmed = [device for device, own in held.items() if own and bare(own) == fact]
+        filing = [*stores.values()] if not request.via or (told and not node.has_frames) else []
+        signed = _signed(node, fact, request.awaited) if told or confirmed or filing else fact
         if not stores or request.via:
-            facts.give(told or confirmed, fact)
-        for store in stores.values() if not request.via or (told and not node.has_frames) else ():
-            store.file(Kept(fact, is_for_radio=False))
+            facts.give(told or confirmed, signed)
+        for store in filing:
+            store.file(Kept(signed, is_for_radio=False))
+            store.announce([signed] * store.switch_filter.is_displaced(signed))
     unsynced = {host for host, store in node.keeping.stores.items() if not store.has_synced(fact)}
     latest = max([fact, *kept, *(facts.held_by(device).get(fact.key, fact) for device in running)])
     devices = [
@@ -121,5 +134,6 @@ def answer_switch(
         for device in concerned
     ]
     about: dict[str, Any] = {"version": fact.version, "zones": fact.zones, "overruled": latest.value[-1:] != fact.value}
+    about |= {"subject": fact.subject} if facts.vouched else {}  # so that a caller can sign it
     about |= {"stored": fact.encode().hex()} if stores and request.closed is not None else {}
     return {"status": "heard", **about, "devices": devices}

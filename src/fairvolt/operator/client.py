@@ -26,6 +26,7 @@ from fairvolt.host.api_messages import (
 )
 from fairvolt.host.directory import Directory, Found, NotKnownYet, Unclear, look_up
 from fairvolt.host.mesh_access import MeshAccess
+from fairvolt.keys.badge import Secret
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations
 from fairvolt.operator.log import Json
@@ -85,6 +86,9 @@ class Client:
     def why_outdated(self) -> str:
         """By the answers so far."""
         return why_outdated(self._plan, self._access.runs_on) or why_list_is_outdated(self._cluster, self._access)
+
+    def token(self) -> Secret:
+        return self._access.token()
 
     def why_not_all(self) -> str:
         """As `why_outdated`. Over a mesh only the entry boxes' answers show that, so it counts who is there."""

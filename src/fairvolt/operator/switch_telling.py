@@ -2,7 +2,10 @@
 
 from collections.abc import Collection, Iterable, Sequence
 
+from fairvolt.control.facts.fact import Fact, FactKind
 from fairvolt.host.api_messages import SWITCHES_PATH
+from fairvolt.keys.badge import Secret
+from fairvolt.keys.switch_signer import signed_state
 from fairvolt.operator.counting import StoreVotes, counted_with_stores
 from fairvolt.operator.log import Json
 from fairvolt.wire.zones import Zone
@@ -11,7 +14,8 @@ from fairvolt.wire.zones import Zone
 class SwitchTelling:
     path, is_urgent, needs_no_word = SWITCHES_PATH, False, False
 
-    def __init__(self, switch: str, state: str, via: str | None, zones: Iterable[Zone]) -> None:
+    def __init__(self, switch: str, state: str, via: str | None, zones: Iterable[Zone], token: Secret) -> None:
+        self._token = token
         self._state, self._zone_hosts = state, {zone.number: zone.hosts for zone in zones}
         self._own_hosts, self.votes = self._hosts_of(self._zone_hosts), StoreVotes()
         self.message: Json = {"switch": switch} | ({} if via is None else {"device": via})
@@ -42,9 +46,17 @@ class SwitchTelling:
         elif concerned:
             self._own_hosts = self._hosts_of(concerned[0]["zones"])
             self.message |= {"state": self._state, "version": max(reply["version"] for reply in concerned)}
+            if all("subject" in reply for reply in concerned):  # a machine of 0.4.0 would not keep the signature
+                self.message["stored"] = self._signed(concerned[0]).encode().hex()
         elif all(reply["status"] == "heard" for reply in replies):
             reason = f"no switch {self.message['switch'][:80]!r} concerns any controller"
             self.answer = {"status": "refused", "reason": reason}
+
+    def _signed(self, reply: Json) -> Fact:
+        """So the state outlasts the revocation of every machine that it was told to."""
+        value, zones = bytes([self._state == "closed"]), tuple(reply["zones"])
+        state = Fact(FactKind.SWITCH.value, reply["subject"], self.message["version"], zones, value)
+        return signed_state(state, self._token)
 
     def _hosts_of(self, zones: Iterable[int]) -> set[int]:
         return {host for zone in zones for host in self._zone_hosts.get(zone, ())}

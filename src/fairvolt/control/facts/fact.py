@@ -32,12 +32,13 @@ class FactKind(IntEnum):
     IN_SERVICE = 5  # inverters behind a tie are, since the closing that has this version
     HOME = 6  # see `orders.inheritance`
     RUN_OUT = 128  # see `orders.running_out`
-    HEARSAY = 129  # see `hearsay`
+    HEARSAY = 129  # 0.4.0 noted who had told it a switch's state
     LEAPS = 130  # see `orders.leaps`
+    SWITCH_WORDS = 131  # see `switch_words`
 
 
 OF_THE_WIRES = FactKind.SWITCH, FactKind.IN_SERVICE
-NEVER_PASSED_ON = FactKind.HOME, FactKind.RUN_OUT, FactKind.HEARSAY, FactKind.LEAPS
+NEVER_PASSED_ON = FactKind.HOME, FactKind.RUN_OUT, FactKind.HEARSAY, FactKind.LEAPS, FactKind.SWITCH_WORDS
 
 
 class Fact(NamedTuple):

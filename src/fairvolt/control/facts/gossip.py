@@ -54,8 +54,8 @@ class Facts:
     def __init__(self, fleet: Fleet, overhears: bool) -> None:
         self._overhears = overhears
         self.admits: Callable[[Fact], bool] = admit_all  # asked before a row takes one, as for a signature
-        # Told a switch's state as it is taken or confirmed, the one that it displaces, and the device that it is from.
-        self.note_switch: Callable[[Fact, Fact | None, int], None] | None = None
+        # Given a switch's state, the one held, and whether it comes at first hand: what to take for it, if anything.
+        self.vouched: Callable[[Fact, Fact | None, bool], Fact | None] | None = None
         # On a host, its store keeps the facts in place of each controller. It is told a row, and one that it has heard.
         self.keeper: Callable[[int, Fact], None] | None = None
         self.former_homes: Mapping[int, int] = {}  # by device, the zone that new tables last took it out of
@@ -201,6 +201,19 @@ class Facts:
     def keep_private(self, device: int, fact: Fact) -> None:
         self._saving.due += self._holder(self._row(device)).keep(fact)
 
+    def drop_of_the_wires(self, stands: Callable[[Fact], bool]) -> set[int]:
+        """Those that no longer stand. Returns the devices that held any."""
+        void = {
+            holder.holding: [fact for fact in holder.facts.values() if fact.kind in OF_THE_WIRES and not stands(fact)]
+            for holder in self.unlike_holders(self._holders)
+        }
+        losers = {holder: facts for holder in self._holders.values() if (facts := void.get(holder.holding))}
+        for holder, facts in losers.items():
+            holder.let_go(facts)
+            self._save(holder, dropped=facts)
+        self.note_change(devices := {holder.device for holder in losers})
+        return devices
+
     def compare_with(self, device: int, neighbor: int, zone: int) -> None:
         """Each of the two then sends what the other lacks."""
         self._summarize(self._holder(self._row(device)), neighbor, zone, is_reply=False)
@@ -283,18 +296,20 @@ class Facts:
         """Returns whether it took it."""
         holder, fact = self._holder(row), self.widened(fact)
         held = holder.facts.get(fact.key)
-        note = self.note_switch if fact.kind == FactKind.SWITCH else None
-        if note and held == fact and teller is None:
-            note(fact, held, holder.device)
-        if (held and held >= fact) or fact.kind in NEVER_PASSED_ON:
+        vouched = self.vouched if fact.kind in OF_THE_WIRES else None  # it also notes a state that is outranked
+        if (held and held >= fact and not vouched) or fact.kind in NEVER_PASSED_ON:
             return False
         is_its_own = (held and held.zones == fact.zones) or member_named(fact) == holder.device
         is_sought = fact.zones == (self.former_homes.get(holder.device),) and holder.device in self.unsure
         is_wanted = is_its_own or is_sought or fact.concerns(self._digests.zones_of(row))
-        if not is_wanted or not self.admits(fact) or not (offer := offer_of(fact)).change_to(holder.holding):
+        if not is_wanted or not self.admits(fact):
             return False
-        if note:
-            note(fact, held, holder.device if teller is None else teller)
+        if vouched:
+            if not (signed := vouched(fact, held, teller is None)):
+                return False
+            fact = signed
+        if not (offer := offer_of(fact)).change_to(holder.holding):
+            return False
         self._take(holder, offer)
         self._asking.note_news(row, self._tick)
         if self.keeper:

@@ -4,9 +4,9 @@ from collections.abc import Collection, Iterable, Mapping
 from functools import reduce
 from operator import xor
 
-from fairvolt.control.facts.fact import Fact, FactKind, Key
+from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.facts.holding import Change, Holding, Offer, badges_on
-from fairvolt.control.facts.letters import Reader, first_letters
+from fairvolt.control.facts.letters import SENT_AT_ONCE, Reader, first_letters
 from fairvolt.control.orders.byline import abridged, restored, tag_of
 from fairvolt.control.orders.order import needs_signature, urgency
 from fairvolt.control.registry.records import Entry
@@ -25,7 +25,7 @@ class Holder:
         self._unsynced: dict[tuple[int, int], Entry] = {}  # the latest write to each place on the disk
         self._outbox: dict[Key, bool] = {}  # True for news, and False for an answer
         self._parts: list[bytes] = []
-        self._is_amid_an_order = False
+        self._sends_at_once = False
 
     @property
     def facts(self) -> Mapping[Key, Fact]:
@@ -103,9 +103,9 @@ class Holder:
         return bool(self._parts or self._outbox)
 
     def next_letters(self) -> list[bytes]:
-        """An order's parts go together, or each hop would wait for the last."""
+        """The parts of an order or a switch's state go together, or each hop would wait for the last."""
         letters = [self.next_letter()]
-        while self._is_amid_an_order and self._parts and len(letters) < _MOST_AT_ONCE:
+        while self._sends_at_once and self._parts and len(letters) < _MOST_AT_ONCE:
             letters.append(self.next_letter())
         return letters
 
@@ -115,7 +115,7 @@ class Holder:
             self._parts, taken = first_letters(map(self._as_told, keys))
             for fact in taken:
                 del self._outbox[fact.key]
-            self._is_amid_an_order = taken[0].kind == FactKind.ORDER
+            self._sends_at_once = taken[0].kind in SENT_AT_ONCE
         return self._parts.pop(0)
 
     def _as_told(self, key: Key) -> Fact:

@@ -29,6 +29,18 @@ _MOST_RECENT, _RECENT_STEPS = 2000, 100
 _ERASURES_PER_STEP = 1000
 
 
+class SwitchFilter:
+    """For a simulation, where nobody lies. A host's process has a `HostKeeper`."""
+
+    def standing(self, stored: list[Fact]) -> list[Fact]:
+        """These, with the states that count in place of each switch's."""
+        return stored
+
+    def is_displaced(self, fact: Fact) -> bool:
+        """Whether a state that does not count has taken that one's key."""
+        return False
+
+
 class HostStore:
     """One start of one host's replica, in terms of facts."""
 
@@ -41,7 +53,8 @@ class HostStore:
             item: row for item, row in found.items() if item.key.kind in STATED and not meaning.admits(item)
         }
         self.replica = Replica(host, cell, boot, meaning, (item for item in found if item not in self._unsigned))
-        self._host, self._notary, self._steps = host, notary, 0
+        self.host, self._notary, self._steps = host, notary, 0
+        self.switch_filter, self._switch_changes = SwitchFilter(), set[Key]()
         self._lives = meaning.lives
         self._wires: set[Key] = set()
         self._opt_outs: dict[int, set[Key]] = defaultdict(set)  # by member
@@ -88,10 +101,16 @@ class HostStore:
     def has_synced(self, fact: Fact) -> bool:
         """That one, or one that outranks or voids it."""
         item, replica = Kept(fact, is_for_radio=True).item, self.replica
+        if fact.kind == FactKind.SWITCH and self.switch_filter.is_displaced(fact):
+            return (latest := self.latest(fact)) is not None and latest >= fact and replica.is_synced  # in a statement
         return replica.has_synced(item) or (not replica.table.lacks(item) and replica.is_synced)
 
     def latest(self, fact: Fact) -> Fact | None:
-        """What it has under that one's key."""
+        """The state of that switch that counts."""
+        states = self.switch_filter.standing(self._facts_at([key_of(fact)]))
+        return max((each for each in states if key_of(each) == key_of(fact)), default=None)
+
+    def stored_under(self, fact: Fact) -> Fact | None:
         return next(iter(self._facts_at([key_of(fact)])), None)
 
     def on_shelf(self, zone: int) -> list[Fact]:
@@ -111,7 +130,11 @@ class HostStore:
 
     def stated(self, kind: int, subject: int) -> Statement | None:
         """By this host."""
-        return next(self.standing(self._facts_at([Key(self._host, kind, subject)])), None)
+        return next(self.standing(self._facts_at([Key(self.host, kind, subject)])), None)
+
+    def has_stated(self, host: int, kind: int, subject: int) -> bool:
+        """Even if that host was revoked since."""
+        return self.replica.table.get(Key(host, kind, subject)) is not None
 
     def statements(self, kind: int) -> list[Statement]:
         """By any host."""
@@ -128,14 +151,24 @@ class HostStore:
     def state(self, kind: int, subject: int, version: int, content: bytes) -> None:
         """Unless it has already, or with a higher version."""
         if not (held := self.stated(kind, subject)) or (held.version, held.content) < (version, content):
-            signed = self._notary.signed(Statement(self._host, kind, subject, version, content))
+            signed = self._notary.signed(Statement(self.host, kind, subject, version, content))
             self.file(Kept(signed.fact(), is_for_radio=False))
 
     def opt_outs_of(self, device: int) -> list[Fact]:
         return self._facts_at(self._opt_outs[device]) if device in self._opt_outs else []
 
-    def of_the_wires(self) -> list[Fact]:
-        return self._facts_at(sorted(self._wires))
+    def of_the_wires(self, is_vetted: bool = True) -> list[Fact]:
+        stored = self._facts_at(sorted(self._wires))
+        return self.switch_filter.standing(stored) if is_vetted else stored
+
+    def take_switch_changes(self) -> list[Fact]:
+        """States and statements about them. The statements come first."""
+        keys, self._switch_changes = self._switch_changes, set()
+        return self._facts_at(sorted(keys, key=lambda key: (-key.kind, key))) if keys else []
+
+    def announce(self, facts: Iterable[Fact]) -> None:
+        """To its running controllers."""
+        self._news += facts
 
     def recent_orders(self) -> set[Fact]:
         """Those that it has taken in the last ten seconds."""
@@ -147,19 +180,20 @@ class HostStore:
         self.replica.step()
         for kept in filter(None, map(kept_in, self.replica.take_news())):
             self._note(kept, is_wanted=is_catching_up or not kept.is_for_radio)
-        return [page for to, letter in self.replica.take_letters() for page in pages(self._host, to, letter)]
+        return [page for to, letter in self.replica.take_letters() for page in pages(self.host, to, letter)]
 
     def take_news(self) -> list[Fact]:
         """For its running controllers."""
+        self.switch_filter.standing([])  # which may announce more
         news, self._news = self._news, []
-        return news
+        return self.switch_filter.standing(news)
 
     def take_writes(self) -> list[Entry]:
         erasures = []
         if self._converted and self.replica.is_synced:  # no sooner, or a power cut could leave a fact in neither place
             rows = [self._converted.popleft() for _ in range(min(len(self._converted), _ERASURES_PER_STEP))]
             erasures = [row._replace(body=None) for row in rows if not self._is_overwritten(row)]
-        return erasures + [row_of(self._host, write) for write in self.replica.take_writes()]
+        return erasures + [row_of(self.host, write) for write in self.replica.take_writes()]
 
     def _is_overwritten(self, row: Entry) -> bool:
         return host_of_store(row.holder) is not None and self.replica.table.get(write_in(row).key) is not None
@@ -171,6 +205,8 @@ class HostStore:
             self._recent.append((self._steps, kept.fact))
 
     def _index(self, fact: Fact) -> None:
+        if fact.kind in (FactKind.SWITCH, FactKind.SWITCH_WORDS):
+            self._switch_changes.add(key_of(fact))
         if fact.kind in OF_THE_WIRES:
             self._wires.add(key_of(fact))
         elif (member := member_named(fact)) is not None:
@@ -188,6 +224,7 @@ class Keeping:
     def __init__(self, admits: Callable[[Fact], bool], nonce: int) -> None:
         self.admits = admits  # asked of what comes from other hosts. All of them must answer alike
         self.notary = Notary()
+        self.on_start: Callable[[HostStore], None] | None = None  # before any controller is handed a fact
         self.stores: dict[int, HostStore] = {}  # by host
         self._boot, self._binders = nonce, Binders()
 

@@ -10,6 +10,7 @@ from fairvolt.control.facts.fact import CHECKSUM_BYTES, Fact, FactKind, decoded
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES
 
 BUCKETS = 16
+SENT_AT_ONCE = FactKind.ORDER, FactKind.SWITCH  # all the parts of these, with a spare
 
 _FACTS, _PART, _SUMMARY = b"\xf0", b"\xf1", b"\xf2"  # the registry's mail begins lower
 POLL_QUESTION, POLL_ANSWER = b"\xf3", b"\xf4"
@@ -56,7 +57,7 @@ def first_letters(facts: Iterable[Fact]) -> tuple[list[bytes], list[Fact]]:
             break
         else:
             parts = [data[at : at + _PART_BYTES] for at in range(0, len(data), _PART_BYTES)]
-            spare = [_parity(parts)] if fact.kind == FactKind.ORDER else []
+            spare = [_parity(parts)] if fact.kind in SENT_AT_ONCE else []
             letters = [
                 _PART_HEAD.pack(_PART, fact.checksum, at, len(parts)) + part for at, part in enumerate(parts + spare)
             ]

@@ -1,4 +1,4 @@
-"""What a host finds for itself and keeps in its cell's store: a device's home, or a leap in time.
+"""What a host finds for itself and keeps in its cell's store: a device's home, a leap, or words on a switch.
 
 A stolen host could make those up. So each host has keys of its own there, signs what it puts under them, and never
 passes another's word off as its own. journal/bugs/a-stolen-host-wrote-in-the-store.md
@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from fairvolt.control.facts.fact import Fact, FactKind
 
-STATED = FactKind.HOME, FactKind.LEAPS
+STATED = FactKind.HOME, FactKind.LEAPS, FactKind.SWITCH_WORDS
 
 _SIZE = struct.Struct("<H")  # of the content, which the proof follows
 _VERSION_BITS = 32

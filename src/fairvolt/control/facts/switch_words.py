@@ -1,0 +1,120 @@
+"""A switch's state carries the word of whoever reported it, and ends with that machine's revocation.
+
+journal/decisions/signed-switch-states.md
+The word lies in the fact's value, which still ends in the state. So an earlier release obeys it and passes it on.
+"""
+
+import struct
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from enum import IntEnum
+from typing import NamedTuple, Protocol
+
+from fairvolt.control.facts.fact import Fact, FactKind, decoded
+
+ANY_MACHINE = 2**32 - 1  # as a teller
+SIGNED = b"\xff"  # begins the value, which so outranks any unsigned one of its version
+
+_HEAD, _TELLER = struct.Struct("<ccBH"), struct.Struct("<II")
+_ROOM_BYTES, _SHARE_BYTES = 1700, 500  # for the words on one switch, and for one author's once that is full
+
+
+class Grade(IntEnum):
+    """Of two words for the same report, the higher spreads."""
+
+    HEARSAY = 0  # a machine has it from an earlier release, which signs nothing
+    OWN = 1  # a machine was told it, or has found it
+    PERSON = 2
+
+
+class Word(NamedTuple):
+    state: Fact  # unsigned, with the zones that it had then
+    grade: int
+    teller: tuple[int, ...] = ()  # of hearsay: a machine, and a serial number. Its revocation after that ends it too
+    proof: bytes = b""
+
+    @property
+    def text(self) -> bytes:
+        """What is signed. No other signed text begins so."""
+        return b"fairvolt switch's state " + self._replace(proof=b"").fact().encode()
+
+    def fact(self) -> Fact:
+        head = _HEAD.pack(SIGNED, self.state.value, self.grade, len(self.state.zones))
+        teller = _TELLER.pack(*self.teller) if self.grade == Grade.HEARSAY else b""
+        return self.state._replace(value=head + teller + self.proof + self.state.value)
+
+
+def is_signed_state(fact: Fact) -> bool:
+    return fact.value.startswith(SIGNED)
+
+
+def bare(fact: Fact) -> Fact:
+    return fact._replace(value=fact.value[-1:])
+
+
+def word_in(fact: Fact) -> Word | None:
+    """None if it has none. New tables may have added zones since."""
+    try:
+        _, state, grade, zones = _HEAD.unpack_from(fact.value)
+        teller = _TELLER.unpack_from(fact.value, _HEAD.size) if grade == Grade.HEARSAY else ()
+    except struct.error:
+        return None
+    proof = fact.value[_HEAD.size + _TELLER.size * bool(teller) : -1]
+    word = Word(fact._replace(zones=fact.zones[:zones], value=state), grade, teller, proof)
+    return word if fact.kind == FactKind.SWITCH and zones and word.fact().value == fact.value else None
+
+
+class Signatory(Protocol):
+    def signed(self, state: Fact, teller: tuple[int, ...] = ()) -> Fact:
+        """As this machine's own word, or as hearsay if it has a `teller`."""
+
+    def rumor(self) -> tuple[int, ...]:
+        """The teller of what any machine could have made up."""
+
+    def author(self, fact: Fact) -> int | None:
+        """None unless it is rightly signed, and no revocation has ended it."""
+
+
+class Words:
+    """Each author's latest word on each switch. When a lie ends, the state that it had displaced is still here."""
+
+    def __init__(self, author: Callable[[Fact], int | None]) -> None:
+        self._author = author
+        self._words: dict[int, dict[tuple[int, bool, int], Fact]] = {}  # by subject; by author, hearsay and first zone
+
+    def __iter__(self) -> Iterator[int]:
+        return iter([*self._words])
+
+    def on(self, subject: int) -> list[Fact]:
+        return sorted(self._words.get(subject, {}).values())
+
+    def encode(self, subject: int) -> bytes:
+        return b"".join(map(Fact.encode, self.on(subject)))
+
+    def add(self, fact: Fact) -> bool:
+        """Whether that is news."""
+        if (author := self._author(fact)) is None or not (word := word_in(fact)):
+            return False
+        fact, own = word.fact(), self._words.setdefault(fact.subject, {})
+        if (held := own.get(slot := (author, word.grade == Grade.HEARSAY, fact.zones[0]))) and held >= fact:
+            return False
+        own[slot] = fact
+        while (taken := _bytes_by_author(own)).total() > _ROOM_BYTES:  # so a thief crowds out only its own
+            del own[min(own, key=lambda each: (taken[each[0]] <= _SHARE_BYTES, not each[1], own[each]))]
+        return slot in own
+
+    def drop_void(self) -> None:
+        for own in self._words.values():
+            for slot in [slot for slot, fact in own.items() if self._author(fact) is None]:
+                del own[slot]
+
+
+def words_in(content: bytes, subject: int) -> Iterable[Fact]:
+    return (fact for fact in decoded(content) if fact.key == (FactKind.SWITCH, subject))
+
+
+def _bytes_by_author(words: dict[tuple[int, bool, int], Fact]) -> Counter[int]:
+    taken = Counter[int]()
+    for (author, *_), fact in words.items():
+        taken[author] += len(fact.encode())
+    return taken
