@@ -3,10 +3,12 @@
 import numpy as np
 
 from .fairness import SHOCK_TICKS, last_shock_by_zone
+from .ratings import judge_overloads
 from .whatif import WhatIf
 
 HARM_PU = 0.01
 CURTAILED_SHARE, CURTAILED_TICKS = 0.05, 300
+ADDED_SHARE, WINDOW_TICKS = 0.1, 3000
 
 
 def judge_harm(s, ratios, eras, verdicts):
@@ -19,6 +21,24 @@ def judge_harm(s, ratios, eras, verdicts):
     shown = {"names": s.world.buses.index, "v_pu": s.bus_pu, "without": s.uncontrolled_pu}
     verdicts.forbid("harm", "no bus is put out of band", s, harmed, acts, **shown)
     judge_curtailment(s, ratios, eras, verdicts)
+    if s.world.has_own_curve.any():
+        judge_time_out(s, verdicts)
+    if s.world.is_imported:
+        judge_overloads(s, verdicts)
+
+
+def judge_time_out(s, verdicts):
+    """Just after a shock, a run is charged no more than no control is. A run of under 5 minutes is one window."""
+    last_shock = last_shock_by_zone(s.world, s.uncontrolled_pu, never=-2 * SHOCK_TICKS)
+    shocked = (np.arange(len(s.tick)) - last_shock < SHOCK_TICKS).T[:, s.world.bus_zone]
+    window = np.ones(min(WINDOW_TICKS, len(s.tick)))
+    (calm, after_shocks), anyway = (
+        [np.convolve((out & when).sum(axis=1), window, "valid") for when in (~shocked, shocked)]
+        for out in (s.outside(s.bus_pu) != 0, s.outside(s.uncontrolled_pu) != 0)
+    )
+    added = calm + np.minimum(after_shocks, anyway[1]) - (1 + ADDED_SHARE) * sum(anyway)
+    words = f"{added.max() / 10:.1f} bus-seconds too many, beside {sum(anyway)[added.argmax()] / 10:.1f}"
+    verdicts.expect("harm", "no more time out of band than with no control", added.max() <= 0, words)
 
 
 def judge_curtailment(s, ratios, eras, verdicts):
@@ -26,7 +46,7 @@ def judge_curtailment(s, ratios, eras, verdicts):
     curtailed_kw, in_vain_ticks = (s.neutral_kw - s.p_kw) * s.solar, np.zeros(len(s.world.devices), int)
     verdicts.sums["curtailed_kwh"] += float(curtailed_kw.sum()) / 36000
     reads_high = s.faulty_sensor & (s.read_pu > s.world.band_pu[1] - HARM_PU)
-    curtailed_kw *= ~reads_high  # promise 2 wants it to act, since what it reads may be true
+    curtailed_kw *= ~s.on_own_curve & ~reads_high  # promise 2 wants it to act, since what it reads may be true
     rule, stride = "no sun is spilled in vain", 10
     for era in eras:
         rows = np.arange(era.start + -era.start % stride, era.end, stride)

@@ -37,8 +37,9 @@ def find_beats(s):
 
 def outputs(s, beat):
     """The kW and kvar that the commands add."""
-    kw, kvar = lagged(s, s.cmd_kw, beat), lagged(s, aimed_kvar(s), beat, s.on_standby)
-    inherits = (s.tick[0] > 0) & ((s.command_age_ticks[0] < 255) | (s.q_kvar[0] != 0))
+    kw = lagged(s, s.cmd_kw, beat, s.on_own_curve)
+    kvar = lagged(s, aimed_kvar(s), beat, s.on_standby | s.on_own_curve)
+    inherits = (s.tick[0] > 0) & ((s.command_age_ticks[0] < 255) | (s.q_kvar[0] != 0)) | s.on_own_curve[0]
     if inherits.any():
         is_capped = np.hypot(s.p_kw, s.q_kvar) > s.kva - s.rounding_kw
         shown_kw = s.p_kw - s.sun_kw * s.connected - s.job_kw

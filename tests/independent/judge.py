@@ -12,6 +12,7 @@ from .physics import judge_physics
 from .ratio import Ratios
 from .recording import read_stretches, region_files
 from .safety import judge_safety
+from .scripted_limits import judge_scripted_limits
 from .service import judge_driven, judge_messages, judge_real_time
 from .standby import judge_standby
 from .switches import judge_kept_taps, judge_switches
@@ -46,6 +47,7 @@ def judge_region(stretches, history, verdicts):
         judge_fallback(s, ratios, verdicts, being_changed(s, history))
         judge_standby(s, verdicts)
         judge_harm(s, ratios, groups, verdicts)
+        judge_scripted_limits(s, groups, verdicts)
         judge_restarts(s, history, verdicts)
         judge_driven(s, history, verdicts)
         judge_messages(s, verdicts)

@@ -9,6 +9,7 @@ import pyarrow.feather as feather
 import pyarrow.parquet as parquet
 
 from .inverters import find_beats, outputs
+from .own_curves import on_own_curves_pu
 from .wires import BalancedWires
 from .world import TICK_S, World, ticks
 
@@ -66,6 +67,7 @@ class Stretch:
         self.__dict__.update(columns)
         self.enrolled, self.running = self.enrolled.astype(bool), self.running.astype(bool)
         self.in_service, self.connected = self.service == 0, self.enrolled | world.bystander
+        self.connected |= world.has_own_curve & np.logical_or.accumulate(self.enrolled)
         self.battery, self.solar = world.is_kind("battery"), world.is_kind("solar")
         self.step_kw = world.column("ramp_kw_s") * np.float32(TICK_S)
         self.rounding_kw = 2e-5 * np.maximum(world.column("kva"), 1)
@@ -160,6 +162,8 @@ class Stretch:
 
     @cached_property
     def uncontrolled_pu(self):
+        if self.world.has_own_curve.any():
+            return on_own_curves_pu(self)
         return self.wires.voltages(slice(None), self.neutral_kw, np.zeros_like(self.neutral_kw))
 
     @cached_property
@@ -187,6 +191,11 @@ class Stretch:
     @cached_property
     def on_standby(self):
         return (self.command_age_ticks > LIFE_TICKS) & (self.curve != 0) & self.enrolled
+
+    @cached_property
+    def on_own_curve(self):
+        is_left_alone = ~self.enrolled | (self.command_age_ticks > LIFE_TICKS) & (self.curve == 0)
+        return self.world.has_own_curve & self.connected & is_left_alone
 
     def has_lapsed(self, name):
         """At each tick, whether this member's controller is dead or hears nobody."""

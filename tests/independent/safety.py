@@ -57,7 +57,7 @@ def judge_ramp(s, verdicts):
         for how, due in ("", restarted & ~in_hole), (", as estimated in a hole of the record", in_hole):
             verdicts.forbid("safety", f"ramp from the output after a restart{how}", s, wrong, due, **{name: beyond})
 
-        expired = (s.command_age_ticks > LIFE_TICKS) & (rows > 0) & ~(s.on_standby & (name == "kvar"))
+        expired = (s.command_age_ticks > LIFE_TICKS) & (rows > 0) & ~(s.on_standby & (name == "kvar")) & ~s.on_own_curve
         wrong = abs(command) > np.maximum(abs(before(command)) - s.step_kw, 0) + s.rounding_kw
         verdicts.forbid("safety", "an expired command ramps to neutral", s, wrong, expired, **{name: command})
 

@@ -82,6 +82,14 @@ class World:
         return (self.devices.get("takes_part", pd.Series("", self.devices.index)) == "no").to_numpy()
 
     @cached_property
+    def has_own_curve(self):
+        common = self.settings["inverters"].get("own_curve", "none")
+        names = self.devices.get("own_curve", pd.Series("", self.devices.index)).replace("", common)
+        if set(names) - {"none", "ieee1547"}:
+            raise NotImplementedError("the independent check knows only the curves of IEEE 1547")
+        return (names == "ieee1547").to_numpy() & (self.is_kind("battery") | self.is_kind("solar"))
+
+    @cached_property
     def has_job(self):
         return (self.devices.get("program", pd.Series("", self.devices.index)) == "self-consumption").to_numpy()
 

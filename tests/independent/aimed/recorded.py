@@ -7,14 +7,13 @@ import time
 import numpy as np
 
 from ..cluster import fairvolt
-from ..recording import before, read_stretches, region_files, ticks_since
+from ..ratings import OVERLOAD_S, judge_overloads
+from ..recording import before, read_stretches, region_files
 from ..safety import judge_safety
 from ..scenarios import FIELD, PUBLIC_FEEDERS, read_settings, write_settings
-from ..world import TICK_S, ticks
+from ..world import TICK_S
 from .stage import until
 
-OVERLOAD_S, STRIDE_S = 150, 5
-FULL, ABOVE_NO_CONTROL = 101, 2  # percent of an element's normal rating
 SWING_S = 6
 
 
@@ -48,17 +47,10 @@ def full_transformers(stage):
         stage.cluster.restart(host, ["kept", "lost"][turn % 2])
     until(lambda: stage.operators.tick * TICK_S > 2 * OVERLOAD_S, 2 * OVERLOAD_S)
     for s in recorded(stage):
-        rows = range(0, len(s.tick), ticks(STRIDE_S))
-        names, loading = s.wires.loading(rows, s.p_kw, s.q_kvar)
-        _, uncontrolled = s.wires.loading(rows, s.neutral_kw, np.zeros_like(s.q_kvar))
-        is_metered = np.isin(names, s.world.devices.get("meters", []))
-        is_over = (loading > FULL) & (is_metered | (loading > uncontrolled + ABOVE_NO_CONTROL))
-        over_s = STRIDE_S * ticks_since(~is_over).max(axis=0)
-        for name, its_s in zip(names, over_s, strict=True):
-            stage.verdicts.expect("harm", "no overload lasts", its_s < OVERLOAD_S, f"{name} for {its_s} s")
-        stage.verdicts.expect("operation", "the sun fills some element", is_over.any())
+        over_s = judge_overloads(s, stage.verdicts)
+        stage.verdicts.expect("operation", "the sun fills some element", over_s.any())
         stage.verdicts.note_most("longest_overload_s", over_s.max())
-        stage.verdicts.sums["overloaded_elements"] += int(is_over.any(axis=0).sum())
+        stage.verdicts.sums["overloaded_elements"] += np.count_nonzero(over_s)
 
 
 def swing_the_source(scenario):
