@@ -2,9 +2,7 @@
 
 import os
 import shutil
-import time
-from dataclasses import fields, is_dataclass, replace
-from types import SimpleNamespace
+from dataclasses import fields, is_dataclass
 
 import numpy as np
 import pytest
@@ -13,16 +11,13 @@ from rigs.processes.real_cluster import logged, started, until
 
 from fairvolt.audit.rolling.sealing import seal
 from fairvolt.audit.rolling.so_far import Scope, verdict_so_far
-from fairvolt.cluster.grid_process import recording, whole_fleet
-from fairvolt.cluster.grid_process.main import GridProcess
-from fairvolt.cluster.grid_process.missed_orders import MissedOrders
+from fairvolt.cluster.grid_process import whole_fleet
 from fairvolt.cluster.grid_process.record import note_joins, open_record
-from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.cluster.grid_process.share import cut_shares, share_from_tables, stored_share
 from fairvolt.cluster.grid_process.table_names import TableNames
 from fairvolt.cluster.prepare import prepare
 from fairvolt.operator.scripted import _Schedule
-from fairvolt.record.operator_absences import note_operator, operator_absences
+from fairvolt.record.operator_absences import note_operator
 from fairvolt.record.part import PartOfRecord
 from fairvolt.record.read import Record
 from fairvolt.record.write import append_event
@@ -138,17 +133,6 @@ def test_the_names_of_all_tables_are_taken(folder):
     assert not any(name in taken for name in ("a", "b", "c", "25000", "barn@cell0"))
 
 
-def test_the_operator_is_absent_until_its_recorder_is_ready(folder, tmp_path):
-    share, out = stored_share(folder, 0), tmp_path / "record"
-    fleet = whole_fleet.whole_fleet(folder)
-    open_record(out, replace(fleet.regions.scenario, duration_s=60), folder.plan(), fleet.host).close()
-    inbox = [("restart", 200), *[("origin", time.monotonic() - at_s, {}) for at_s in (26.4, 9999)]]
-    recording._serve(recording.Brief(0, out, folder, share), iter(inbox), RecordDisk(False, lambda: None))
-    ended = [absence for absence in operator_absences(Record(out)) if absence.stop < 10**9]
-    assert all(any(tick in absence for absence in ended) for tick in range(264))
-    assert max(absence.stop for absence in ended) < 9999
-
-
 def test_a_period_is_sealed_from_a_share_just_as_from_all_tables(tmp_path):
     events = [{"at_s": 0, "kind": "solar", "to": 1}, {"at_s": 4, "kind": "silence", "feeders": ["B"]}, *EVENTS]
     towns, whole, apart = endless(events, two_towns(tmp_path / "towns")), tmp_path / "whole", tmp_path / "apart"
@@ -172,11 +156,3 @@ def test_a_period_is_sealed_from_a_share_just_as_from_all_tables(tmp_path):
         part, scope = PartOfRecord(apart, cut(grid).for_audit), Scope(regions=[grid])
         assert plain(part.regions()[grid].events) == plain(Record(whole).regions()[grid].events)
         assert verdict_so_far(part, 1, scope)[0] == verdict_so_far(Record(whole), 1, scope)[0]
-
-
-@pytest.mark.parametrize(("is_loading", "clock_s"), [(True, None), (False, 20)])
-def test_another_process_takes_the_operator_for_absent_while_it_starts(is_loading, clock_s):
-    first = SimpleNamespace(_out=None, _scenario=None, _tick=200, _is_recorder_loading=is_loading)
-    other = SimpleNamespace(_addresses=SimpleNamespace(grids=[None]))
-    other._call = lambda _, question: GridProcess._answer_about_orders(first, question).body
-    assert MissedOrders._operators_clock_s(other) == clock_s

@@ -1,6 +1,9 @@
 """Grid process 0 gives the orders of a scenario to the zones of all."""
 
+import os
+import signal
 from functools import partial
+from pathlib import Path
 
 import pytest
 from rigs.audits.rolling_runs import RollingRun, endless, two_towns
@@ -101,3 +104,20 @@ def test_a_real_grid_process_0_is_killed_before_an_order_and_gives_it_late(tmp_p
         fleet.assert_sound()
     promises = check(tmp_path / "record", 1)["promises"]
     assert not promises["durability"]["counts"] and not promises["safety"]["counts"]
+
+
+def test_a_restarted_grid_process_0_gives_an_order_while_its_recorder_still_loads(tmp_path):
+    def recorders():
+        tasks = Path(f"/proc/{fleet._running['grid-0'].pid}/task")
+        return [int(pid) for children in tasks.glob("*/children") for pid in children.read_text().split()]
+
+    towns = endless([SUN, PAUSE | {"at_s": 6}], two_towns(tmp_path / "towns"))
+    with Hosts(tmp_path, towns, hosts=1) as fleet:
+        until(lambda: any(line["tick"] >= 10 for line in logged(fleet.log("grid-0"), "progress")))
+        fleet.stop("grid-0")
+        fleet.run("grid-0")
+        os.kill(recorder := until(recorders)[0], signal.SIGSTOP)
+        try:
+            until(lambda: len(fleet.paused()) == 12)
+        finally:
+            os.kill(recorder, signal.SIGCONT)

@@ -167,7 +167,9 @@ def judge_acknowledged_cuts(stretches, column, calls, verdicts):
     for answer in (call["answer"] for call in calls if "new_scale" in call["answer"]):
         for s in stretches:
             for row in np.flatnonzero(s.tick == answer["tick"]):
-                scale = answer["new_scale"] * answer["enrolled"]
+                scale = answer["new_scale"] * (
+                    answer["enrolled"] or s.world.has_own_curve[column]
+                )  # which it then follows
                 outside = outside_rating(s, s.p_kw[row], s.q_kvar[row], scale, as_command=False)[column]
                 words = f"{s.p_kw[row, column]} kW and {s.q_kvar[row, column]} kvar at {answer}"
                 verdicts.expect("safety", "acknowledged only inside the new rating", not outside, words)

@@ -66,8 +66,9 @@ def test_the_feeders_own_solar_stays_unless_it_is_named():
 
 
 @pytest.mark.parametrize("change", [{"kind": "retire"}, {"kind": "capacity", "scale": 0.25}])
-def test_a_roof_counts_only_for_what_the_scenario_leaves_of_it(change):
-    scenario = with_events(feeder("a", "b"), [{"at_s": 0, "devices": ["b"], **change}])
+@pytest.mark.parametrize("at_s", [0, 11.9])
+def test_a_roof_counts_only_for_what_the_scenario_leaves_of_it(change, at_s):
+    scenario = with_events(feeder("a", "b"), [{"at_s": at_s, "devices": ["b"], **change}])
     assert answer(scenario)["hosting_kw"] == just_under(70)
 
 

@@ -10,7 +10,7 @@ from fairvolt.launch.year.accuracy import TOLERANCE
 from fairvolt.launch.year.alternatives import TITLES, USUAL, Alternative, alternatives
 from fairvolt.launch.year.figures import PRICES, read_prices
 from fairvolt.launch.year.page import FILES, PAGE, write_year
-from fairvolt.launch.year.study import USUAL_SPEED, Effort, year
+from fairvolt.launch.year.study import USUAL_DAYS, USUAL_SPEED, Effort, year
 from fairvolt.launch.year.table import Result, conclusion, notes, table
 from fairvolt.launch.year.weather import year_weather
 from fairvolt.memory import rare_collections
@@ -22,7 +22,13 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add, usual = parser.add_argument, Effort()
     add("--rows", default=",".join(USUAL), metavar="A,B", help=f"of {', '.join(TITLES)} (default: the first four)")
     add("--price", nargs="+", action="extend", default=[], metavar="NAME=DOLLARS", help=f"of {', '.join(PRICES)}")
-    add("--days", type=int, default=usual.days, metavar="N", help="days to sample (default: %(default)s)")
+    add(
+        "--days",
+        type=int,
+        metavar="N",
+        help=f"days to sample (default: {usual.days}, and as many more as it takes to agree with unseen days "
+        f"within {100 * TOLERANCE:g}%%)",
+    )
     add(
         "--speed",
         type=float,
@@ -42,12 +48,14 @@ def configure(parser: argparse.ArgumentParser) -> None:
 @rare_collections()
 def main(args: argparse.Namespace) -> int:
     speed = USUAL_SPEED if args.speed is None else args.speed
-    effort, prices = Effort(args.days, speed, args.check_days, may_slow=args.speed is None), read_prices(args.price)
+    days = USUAL_DAYS if args.days is None else args.days
+    effort = Effort(days, speed, args.check_days, may_slow=args.speed is None, may_add_days=args.days is None)
+    prices = read_prices(args.price)
     scenario = load_scenario(args.scenario)
     weather = year_weather(scenario, chosen_sources(args))
     with files.Claim(args.out, FILES) as claim:
         rows = alternatives(scenario, args.rows.replace(",", " ").split())
-        study = year(scenario, rows, weather, effort, args.jobs, args.out, _tell_of_slowing)
+        study = year(scenario, rows, weather, effort, args.jobs, args.out, _tell_of_slowing, _tell_of_more_days)
         write_year(study, prices, claim)
     results = [Result(each, prices) for each in study.estimates]
     print(conclusion(results), text_table(*table(results)), "\n".join(notes(study, prices)), sep="\n\n")
@@ -58,6 +66,10 @@ def main(args: argparse.Namespace) -> int:
 def _tell_of_slowing(row: Alternative, speed: float) -> None:
     print(
         f'"{row.title}" may be over {TOLERANCE:.0%} off in faster weather, so its days run again at speed {speed:g}. '
-        f"For the rough figures now, press Ctrl-C and add --speed {USUAL_SPEED:g}.",
+        f"For the rough figures now, press Ctrl-C and add --speed {USUAL_SPEED:g} --days {USUAL_DAYS}.",
         file=sys.stderr,
     )
+
+
+def _tell_of_more_days(days: int) -> None:
+    print(f"Checking the figures on {days} days that they have not seen. --days leaves this out.", file=sys.stderr)

@@ -8,7 +8,7 @@ from fairvolt.record.read import Record
 from fairvolt.record.write import finish_record
 
 _REGION, _ABSENCES, _MOST = "operators_region", "operator_absences", 1000
-_UNREACHED, _STARTING = "operator_unreached", "operator_starting"
+_UNREACHED = "operator_unreached"
 
 
 def note_operator(out: Path, region: int, absence: range) -> None:
@@ -17,13 +17,6 @@ def note_operator(out: Path, region: int, absence: range) -> None:
         if (info := Record(out).info)["grids"] > 1:
             absences = [*info.get(_ABSENCES, ()), *[(absence.start, absence.stop)] * bool(absence)]
             finish_record(out, complete=False, **{_REGION: region, _ABSENCES: absences[-_MOST:]})
-
-
-def note_starting(out: Path, ticks: range) -> None:
-    """A restart does not wait for the recorder, in which the operator runs. These ticks went by meanwhile."""
-    with rolling.locked(out):
-        spans = [*Record(out).info.get(_STARTING, ()), (ticks.start, ticks.stop)]
-        finish_record(out, complete=False, **{_STARTING: spans[-_MOST:]})
 
 
 def note_unreached(out: Path, grid: int, first_tick: int | None, end_tick: int | None) -> None:
@@ -44,4 +37,4 @@ def operator_absences(record: Record) -> list[range]:
         spans = [(start, sys.maxsize if end is None else end) for _, start, end in record.info.get(_UNREACHED, ())]
     else:
         spans = [*record.info[_ABSENCES], (record.end_tick_of(region), sys.maxsize)]
-    return [range(max(start, first_tick), stop) for start, stop in (*spans, *record.info.get(_STARTING, ()))]
+    return [range(max(start, first_tick), stop) for start, stop in spans]

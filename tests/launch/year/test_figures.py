@@ -13,6 +13,7 @@ from fairvolt.cli import main
 from fairvolt.launch.year import study
 from fairvolt.launch.year.accuracy import is_slow_enough
 from fairvolt.launch.year.alternatives import alternatives, with_ieee_1547
+from fairvolt.launch.year.counts import Counts
 from fairvolt.launch.year.days import sample_of, unseen_stretches
 from fairvolt.launch.year.figures import BATTERY_KWH, LOSSES, OUT_OF_BAND, SUN_LOST, totals
 from fairvolt.launch.year.stretches import Stretches, run_stretches
@@ -97,6 +98,24 @@ def test_the_command_slows_the_weather_until_a_figure_is_within_a_tenth(monkeypa
             return float(next(csv.DictReader(file))["sun_lost_kwh"])
 
     assert lost_kwh() == lost_kwh("--speed", str(speed)) == pytest.approx(lost_kwh("--speed", "1"), rel=0.1)
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize(("share_of_days", "most_days"), [(1, 100), (0.1, 365)])
+def test_days_are_added_until_the_year_is_within_a_tenth(monkeypatch, seed, share_of_days, most_days):
+    """The weather does not show on which days the sun is lost."""
+    weather, dice = uneven_year(), np.random.default_rng(seed)
+    lost_kwh = weather.sun.reshape(365, -1).sum(axis=1) * (dice.random(365) < share_of_days)
+
+    def by_the_table(feeder, has_boxes, weather, stretches):
+        lost = lost_kwh[np.array(stretches.starts_s) // (24 * HOUR), None]
+        return Counts(0 * lost, lost, lost, *[0 * lost] * 5)
+
+    monkeypatch.setattr(study, "run_stretches", by_the_table)
+    effort, roof = Effort(checked_days=0, may_add_days=True), replace(ROOF, seed=seed)
+    (found,) = year(roof, alternatives(roof, ["fairvolt"]), weather, effort, jobs=1).estimates
+    assert found.total(np.eye(6))[0][SUN_LOST] == pytest.approx(lost_kwh.sum(), rel=0.1)
+    assert len(found.sample.days) <= most_days and (found.days.lost_kwh[:, 0] == lost_kwh[found.sample.days]).all()
 
 
 def test_checked_hours_vouch_for_no_figure_that_they_do_not_have():

@@ -3,7 +3,8 @@
 import io
 import json
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field, fields, is_dataclass, replace
 from functools import cache
 from itertools import takewhile
@@ -107,18 +108,25 @@ def write_judged(path: Path, judged: Judged) -> None:
     write_whole(path, content.getvalue())
 
 
-def read_judged(path: Path, blank: Findings, bus_names: Array) -> Judged:
-    """With the devices and the figures that `blank` has, though they may have come after it was written."""
+@contextmanager
+def _opened(path: Path) -> Iterator[tuple[Any, Mapping[str, Array]]]:
+    """The encoded `Judged` and its arrays. What fails to decode within this is damage too."""
     try:
         with open_arrays(path.read_bytes()) as arrays:
             tree = json.loads(arrays["tree"].tobytes())
             require_format(path, tree["format"], 1, FORMAT)
-            content = tree["judged"], {**arrays, _FULL_OF_NAMES: bus_names}
-            judged = _by_name(_decoded(*content, Judged(blank)), content, blank)
+            yield tree["judged"], arrays
     except InputError:
         raise
     except DAMAGED_ARRAYS as error:
         raise Damaged(f"{path}: is damaged ({error}); put back a copy, or remove it") from error
+
+
+def read_judged(path: Path, blank: Findings, bus_names: Array) -> Judged:
+    """With the devices and the figures that `blank` has, though they may have come after it was written."""
+    with _opened(path) as (stored, arrays):
+        judged = _decoded(stored, {**arrays, _FULL_OF_NAMES: bus_names}, Judged(blank))
+        judged = _by_name(judged, *_books(stored, arrays), blank)
     if not judged.spans:  # as a release wrote it
         length = judged.audited_ticks + judged.findings.record.counts["ticks missing"]
         judged = replace(judged, spans=[(judged.findings.ticks - length, judged.findings.ticks)])
@@ -128,18 +136,8 @@ def read_judged(path: Path, blank: Findings, bus_names: Array) -> Judged:
 
 def book_in(path: Path) -> Book:
     """As it was written, for a reader that lacks the region's tables."""
-    try:
-        with open_arrays(path.read_bytes()) as arrays:
-            tree = json.loads(arrays["tree"].tobytes())
-            require_format(path, tree["format"], 1, FORMAT)
-            judged, found = tree["judged"][1], tree["judged"][1]["findings"][1]
-            stored = [(found["devices"], found["accounts"])]
-            stored += [(judged["former_devices"], judged["former_accounts"])] if "former_devices" in judged else []
-            return in_one_book([Book(*(_decoded(part, arrays) for part in each)) for each in stored])
-    except InputError:
-        raise
-    except DAMAGED_ARRAYS as error:
-        raise Damaged(f"{path}: is damaged ({error})") from error
+    with _opened(path) as content:
+        return in_one_book(_books(*content))
 
 
 def end_tick_in(path: Path) -> int:
@@ -147,15 +145,21 @@ def end_tick_in(path: Path) -> int:
         return json.loads(arrays["tree"].tobytes())["judged"][1]["findings"][1]["ticks"]
 
 
-def _by_name(judged: Judged, content: tuple[Any, Mapping[str, Array]], blank: Findings) -> Judged:
+def _books(stored: Any, arrays: Mapping[str, Array]) -> tuple[Book, Book]:
+    """Of the devices that it had when it was written, and of former ones."""
+    judged, found = stored[1], stored[1]["findings"][1]
+    present = found["devices"], found["accounts"]
+    former = judged.get("former_devices", ["names", []]), judged.get("former_accounts", ["dict", {}])
+    return Book(*(_decoded(each, arrays) for each in present)), Book(*(_decoded(each, arrays) for each in former))
+
+
+def _by_name(judged: Judged, stored: Book, stored_former: Book, blank: Findings) -> Judged:
     """Where rows have changed hands, accounts follow the names, and nothing else is remembered of those rows."""
-    (_, tree), arrays = content
-    stored = Book(*(_decoded(tree["findings"][1][name], arrays) for name in ("devices", "accounts")))
     pairs = zip(stored.names.tolist(), blank.devices.tolist(), strict=False)
     same = len(list(takewhile(lambda pair: pair[0] == pair[1], pairs)))
-    if same == len(stored.names) and not len(judged.former_devices):
+    if same == len(stored.names) and not len(stored_former.names):
         return judged
-    whole = in_one_book([Judged(blank).book, stored, Book(judged.former_devices, judged.former_accounts)])
+    whole = in_one_book([Judged(blank).book, stored, stored_former])
     former, accounts = whole.without(blank.devices), dict(whole.of(blank.devices).columns)
     return replace(
         judged,

@@ -25,7 +25,6 @@ from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.last_save import note_path
 from fairvolt.cluster.grid_process.leap_guard import LeapGuard
 from fairvolt.cluster.grid_process.names import NAME, OtherCells
-from fairvolt.cluster.grid_process.operator_watch import IS_STARTING
 from fairvolt.cluster.grid_process.order_notes import answer_about_orders
 from fairvolt.cluster.grid_process.pace import PACE, Pace, turn_s
 from fairvolt.cluster.grid_process.part import Part
@@ -42,11 +41,12 @@ from fairvolt.cluster.grid_process.record import (
     recorded_end_tick,
     shelved_end_tick,
 )
-from fairvolt.cluster.grid_process.recorder_process import RecorderProcess
+from fairvolt.cluster.grid_process.recorder_process import OPERATES, RecorderProcess
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.scout import Scout
 from fairvolt.cluster.grid_process.share import share_from_tables, stored_share
 from fairvolt.cluster.grid_process.shelving import last_record, seal_shelved, stage_in, stage_of, writing
+from fairvolt.cluster.grid_process.stand_in import StandIn
 from fairvolt.cluster.grid_process.timing import LATE_S, Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.cluster.grid_process.whole_fleet import copies_for_a_record, whole_fleet
@@ -54,7 +54,6 @@ from fairvolt.compiled import load_kernels
 from fairvolt.control.registry.placement import Placement
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
-from fairvolt.host.api_server import Json, Reply
 from fairvolt.host.changeover import Changeover
 from fairvolt.logs import log
 from fairvolt.memory import give_memory_back, reuse_large_arrays
@@ -140,6 +139,7 @@ class GridProcess:
         self._run = secrets.randbits(31) + 1  # names this start, for `shows_handover`
         self._has_noted_run: Callable[[int], bool] = lambda run: True
         self._is_recorder_loading = True
+        self._stand_in: StandIn | None = None
         self._is_idle = threading.Event()
         self._is_idle.set()
         with ExitStack() as self._held:
@@ -244,7 +244,7 @@ class GridProcess:
         self._site.closing.edition_id = edition_id(plan, plan["edition"])
         self._site.closing.awaits_handover = plan["coming_placement"] > plan["placement"] or bool(folder.following())
         self._site.closing.tick = lambda: self._tick
-        self._site.other_posts[ORDERS_PATH] = self._answer_about_orders
+        self._site.other_posts[ORDERS_PATH] = partial(answer_about_orders, out, scenario, lambda: self._tick)
         self._install()
         self._recorded_ticks = recorded_ticks = recorded_end_tick(out, list(part.regions.values()))
         if not recorded_ticks:
@@ -269,11 +269,6 @@ class GridProcess:
             return None
         total_bytes = asked_bytes if gigabytes and asked_bytes else record.info["budget_bytes"]
         return Budget(self._out, self._share.region_sizes, total_bytes)
-
-    def _answer_about_orders(self, message: Json) -> Reply:
-        reply = answer_about_orders(self._out, self._scenario, lambda: self._tick, message)
-        is_starting = self._is_recorder_loading and "clock_s" in reply.body
-        return reply._replace(body=reply.body | {IS_STARTING: True}) if is_starting else reply
 
     @property
     def _tick(self) -> int:
@@ -511,10 +506,21 @@ class GridProcess:
 
     def _hear_recorder(self) -> None:
         if word := self._recorders_word.read():
-            Saver.failures += len(word) - self._is_recorder_loading
+            Saver.failures += len(word.replace(OPERATES, b"")) - self._is_recorder_loading
             self._is_recorder_loading = False
+            if self._stand_in and OPERATES in word:
+                self._stand_in.close()
+
+    def _stand_in_for_the_operator(self) -> None:
+        if self._index == 0 and self._is_recorder_loading and not self._stand_in:
+            stand_in = StandIn(self._scenario, self._folder.of_whole_fleet(), self._endpoint.moved, self._clock_s)
+            self._stand_in = self._held.enter_context(closing(stand_in))
+
+    def _clock_s(self) -> float:
+        return time.monotonic() - self._pace.due_s(0)
 
     def _report(self) -> None:
+        self._stand_in_for_the_operator()
         self._hear_recorder()
         Saver.failures += self._drops_blocks
         self._note_age_of_disks()

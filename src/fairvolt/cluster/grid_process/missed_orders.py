@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fairvolt.cluster.grid_process.noted_orders import NotedOrders, names_in
-from fairvolt.cluster.grid_process.operator_watch import IS_STARTING, OperatorWatch
+from fairvolt.cluster.grid_process.operator_watch import OperatorWatch
 from fairvolt.cluster.grid_process.share import GridShare
 from fairvolt.cluster.grid_process.undone_orders import recorded_orders, standing_orders
 from fairvolt.control.facts.fact import Fact, Key
@@ -138,8 +138,7 @@ class MissedOrders:
         self._grid.note_events([*filterfalse(is_limit, lines)])
 
     def _operators_clock_s(self) -> float | None:
-        reply = self._call(self._addresses.grids[0], {"zone": 0})
-        return None if reply.get(IS_STARTING) else reply.get("clock_s")
+        return self._call(self._addresses.grids[0], {"zone": 0}).get("clock_s")
 
     def _note_unreached(self, first_tick: int | None, end_tick: int | None) -> None:
         if self._grid.number:

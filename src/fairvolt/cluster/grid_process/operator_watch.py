@@ -4,8 +4,6 @@ from collections.abc import Callable, Iterable
 
 from fairvolt.units import TICKS_PER_S
 
-IS_STARTING = "operator_is_starting"  # in the answer of process 0, until its recorder is ready
-
 
 class OperatorWatch:
     """It asks process 0 for its clock when an order falls due, and again until that clock has passed the order."""

@@ -5,6 +5,8 @@ from typing import IO, NamedTuple
 
 from fairvolt.cluster.children import Child, start_helper
 
+OPERATES = b"o"  # its word once it plays the scenario's operator
+
 _MAIN = "from fairvolt.cluster.grid_process.recording import main; main()"
 
 
@@ -13,7 +15,7 @@ class RecorderProcess(NamedTuple):
 
     child: Child
     input: IO[bytes]
-    word: IO[bytes]  # a byte once it is ready, and then one for each write that it loses
+    word: IO[bytes]  # a byte once it is ready, and then one for each write that it loses, and `OPERATES`
 
     @classmethod
     def start(cls, watch_fd: int | None = None) -> "RecorderProcess":

@@ -3,12 +3,11 @@
 It ends when its input does, so it finishes the record even if the grid process is killed.
 """
 
-import math
 import os
 import signal
 import sys
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from functools import cache, partial
@@ -25,6 +24,7 @@ from fairvolt.cluster.grid_process.record import (
     recorded_end_tick,
 )
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
+from fairvolt.cluster.grid_process.recorder_process import OPERATES
 from fairvolt.cluster.grid_process.roller import Roller, note_reached
 from fairvolt.cluster.grid_process.share import GridShare
 from fairvolt.cluster.grid_process.undone_joins import UndoneJoins
@@ -36,16 +36,14 @@ from fairvolt.files import append_lines
 from fairvolt.logs import json_log, log
 from fairvolt.operator.log import Json
 from fairvolt.operator.scripted import HttpOperator
-from fairvolt.operator.scripted_orders import scripted_orders
 from fairvolt.record import layout
 from fairvolt.record.budget import Budget
-from fairvolt.record.operator_absences import note_operator, note_starting
+from fairvolt.record.operator_absences import note_operator
 from fairvolt.record.rolling_write import DetailRecorder
 from fairvolt.record.starts import Restore
 from fairvolt.record.write import Recorder
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.service import STOP_SIGNALS, usage
 
@@ -71,20 +69,28 @@ def main() -> None:
     ready_fd, *watch_fds = map(int, sys.argv[1:])
     os.set_blocking(ready_fd, False)
 
-    def tell_the_grid_process() -> None:
+    def tell_the_grid_process(word: bytes = b".") -> None:
         with suppress(OSError):
-            os.write(ready_fd, b".")
+            os.write(ready_fd, word)
 
     inbox = messages(sys.stdin.buffer)
     for (brief,) in inbox:
         with json_log(recorder=brief.index):
             log("ready")
             tell_the_grid_process()  # which may wait for this
-            _serve(brief, inbox, disk := RecordDisk(brief.budget is not None, tell_the_grid_process), *watch_fds)
+            disk = RecordDisk(brief.budget is not None, tell_the_grid_process)
+            _serve(brief, inbox, disk, *watch_fds, on_operating=partial(tell_the_grid_process, OPERATES))
         os._exit(int(disk.has_failed))  # a normal exit is slow, and nobody commands meanwhile
 
 
-def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int | None = None) -> None:
+def _serve(
+    brief: Brief,
+    inbox: Iterator[tuple],
+    disk: RecordDisk,
+    watch_fd: int | None = None,
+    *,
+    on_operating: Callable[[], None] = lambda: None,
+) -> None:
     origin_s, operator, watcher, has_listed = time.monotonic(), None, None, False
 
     @cache
@@ -128,7 +134,6 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
         disk.write(partial(note_running, budget_bytes=brief.budget.total_bytes), brief.out, brief.index, True)
     own, regions = brief.share.scenario, {number: brief.share.regions[number] for number in brief.share.numbers}
     undone, missed, reached_tick = UndoneJoins(brief.out, list(regions)), None, 0
-    first_tick: int | None = None  # of this start, and 0 once the operator has had its chance to begin
     with ExitStack() as held:
         zones = {region.zones[zone] for region in regions.values() for zone in set(region.devices.zone.tolist())}
         roller = brief.budget and Roller(brief.out, brief.index, regions, brief.budget, brief.share.for_audit)
@@ -160,7 +165,6 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                     has_listed = True
                 case ("restart", tick):
                     disk.write(note_restart, brief.out, brief.index, tick)
-                    first_tick = tick if first_tick is None else first_tick
                     if brief.index == 0 and regions:
                         disk.write(note_absence, regions, reached_tick, tick)
                     if regions and not missed:
@@ -186,11 +190,8 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                         roller.hear(line)
                 case ("origin", seconds, moved):
                     origin_s = seconds
-                    if brief.index == 0 and not operator:
-                        operator = new_operator(held)
-                    if operator and first_tick and scripted_orders(own):
-                        disk.write(note_starting, brief.out, range(first_tick, math.ceil(now_s() * TICKS_PER_S)))
-                    first_tick = 0
+                    if brief.index == 0 and not operator and (operator := new_operator(held)):
+                        on_operating()
                     if operator:
                         operator.client.follow(moved)
                 case ("request", table, number) if operator:

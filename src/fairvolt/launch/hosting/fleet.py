@@ -1,5 +1,6 @@
 """The solar that grows, and the cases in which each size is tried: other placements, resting taps and charge."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 from fnmatch import fnmatchcase
 
@@ -10,7 +11,8 @@ from fairvolt.errors import InputError
 from fairvolt.grid.homes import Homes
 from fairvolt.grid.network import build_network
 from fairvolt.grid.unbalanced.circuit import Circuit
-from fairvolt.scenario.model import SELF_CONSUMPTION, Scenario
+from fairvolt.operator.request_labels import REQUEST_KINDS
+from fairvolt.scenario.model import SELF_CONSUMPTION, Devices, Scenario
 from fairvolt.scenario.problems import quoted
 from fairvolt.units import BATTERY, SOLAR, Array
 
@@ -21,16 +23,36 @@ _SIZED = ("kva", "kw", "ramp_kw_s", "kw_min", "kw_max", "kvar_inject", "kvar_abs
 _TAPS_AWAY = 3  # further than a regulator's band is wide
 
 
-def lasting_solar_kw(scenario: Scenario) -> Array:
-    """For each device, as the scenario's retirements and changes of rating leave it."""
-    devices = scenario.devices
-    kw, is_enrolled = devices.kw * (devices.kind == SOLAR), scenario.enrolled_at_start.copy()
-    for event in (event for event in scenario.events if event.tick < scenario.ticks):
+def with_lasting_solar(scenario: Scenario) -> Scenario:
+    """Each roof is from the start as the scenario's changes leave it, so the size that is tried is the one counted."""
+    devices, is_solar = scenario.devices, scenario.devices.kind == SOLAR
+    scale, is_enrolled, events = np.ones(len(devices)), scenario.enrolled_at_start.copy(), []
+    for event in scenario.events:
+        if event.kind not in REQUEST_KINDS:
+            events.append(event)
+            continue
+        roofs = event.devices[is_solar[event.devices]] if event.tick < scenario.ticks else event.devices[:0]
         if event.kind == "capacity":
-            kw[event.devices] *= event.fields["scale"]
-        elif event.kind in ("enroll", "retire"):
-            is_enrolled[event.devices] = event.kind == "enroll"
-    return kw * (is_enrolled | ~devices.takes_part | (scenario.own_curve > 0))  # its own curves keep it on the grid
+            scale[roofs] *= event.fields["scale"]
+        else:
+            is_enrolled[roofs] = event.kind == "enroll"
+        if len(others := event.devices[~is_solar[event.devices]]):
+            events.append(replace(event, devices=others))
+    is_left_out = is_solar & devices.takes_part & ~is_enrolled
+    scale[is_left_out & (scenario.own_curve == 0)] = 0  # its own curves would keep it on the grid
+    rated = _scaled(devices, scale, [name for name in _SIZED if name != "ramp_kw_s"])
+    return replace(scenario, devices=replace(rated, takes_part=devices.takes_part & ~is_left_out), events=tuple(events))
+
+
+def lasting_solar_kw(scenario: Scenario) -> Array:
+    """For each device."""
+    devices = with_lasting_solar(scenario).devices
+    return devices.kw * (devices.kind == SOLAR)
+
+
+def _scaled(devices: Devices, factor: Array, names: Iterable[str]) -> Devices:
+    columns = {name: getattr(devices, name) for name in names}
+    return replace(devices, **{name: each * np.where(np.isfinite(each), factor, 1) for name, each in columns.items()})
 
 
 def growing_solar(scenario: Scenario, pattern: str | None) -> Array:
@@ -53,12 +75,10 @@ def as_case(scenario: Scenario, grow: str | None, added_kw: float, case: int) ->
     The others place those roofs anew. In odd ones the taps come to rest from above and the batteries are full,
     as after a sunny morning; in even ones the taps come from below.
     """
-    growing = growing_solar(scenario, grow)
+    growing = growing_solar(scenario := with_lasting_solar(scenario), grow)
     devices = scenario.devices
-    factor = np.where(growing, added_kw / lasting_solar_kw(scenario)[growing].sum(), 1)
-    sized = {name: getattr(devices, name) for name in _SIZED}
-    sized = {name: column * np.where(np.isfinite(column), factor, 1) for name, column in sized.items()}
-    scenario = replace(scenario, devices=replace(devices, **sized))
+    factor = np.where(growing, added_kw / devices.kw[growing].sum(), 1)
+    scenario = replace(scenario, devices=_scaled(devices, factor, _SIZED))
     if case == 0:
         return scenario
     scenario = _placed_anew(scenario, growing & ~_feeders_own(scenario), np.random.default_rng([scenario.seed, case]))

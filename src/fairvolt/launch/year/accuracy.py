@@ -1,4 +1,4 @@
-"""Whether sped-up weather gives the figures of exact weather. journal/decisions/a-year-in-minutes.md"""
+"""Whether a few days of sped-up weather give the figures of an exact year. journal/decisions/a-year-in-minutes.md"""
 
 import numpy as np
 
@@ -12,7 +12,7 @@ TOLERANCE = 0.1  # of a figure
 _LEAST_SEEN = 0.25  # of a figure, that the checked hours must have if they are to vouch for it
 
 
-def error_of_speed(missed: Array) -> Array:
+def error_of_sum(missed: Array) -> Array:
     """From each checked stretch's part. Differences that happen to cancel do not show that there is no error."""
     return np.hypot(missed.sum(axis=0), missed.std(axis=0) * np.sqrt(len(missed)))
 
@@ -30,8 +30,11 @@ def negligible(scenario: Scenario, counts: Counts) -> Array:
 
 def is_slow_enough(yearly: Array, exact: Array, quick: Array, negligible: Array) -> bool:
     """The middle two are (checked stretches, FIGURES): each one's part of the year. `yearly` may be far too high."""
-    is_close = error_of_speed(exact - quick) <= np.maximum(
-        TOLERANCE * np.minimum(yearly, exact.sum(axis=0)), negligible
-    )
+    is_close = error_of_sum(exact - quick) <= np.maximum(TOLERANCE * np.minimum(yearly, exact.sum(axis=0)), negligible)
     is_seen = np.maximum(exact, quick).sum(axis=0) >= _LEAST_SEEN * yearly - negligible
     return bool((is_close & is_seen).all())
+
+
+def has_days_enough(yearly: Array, missed: Array, negligible: Array) -> bool:
+    """`missed` is (groups, FIGURES): what the year would gain if an unseen day stood for the rest of each group."""
+    return bool((error_of_sum(missed) <= np.maximum(TOLERANCE * yearly, negligible)).all())

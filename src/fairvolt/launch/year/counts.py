@@ -32,6 +32,9 @@ class Counts:
     def joined(all_counts: list["Counts"]) -> "Counts":
         return Counts(*(np.concatenate([getattr(each, field.name) for each in all_counts]) for field in fields(Counts)))
 
+    def of_rows(self, rows: Array) -> "Counts":
+        return Counts(*(getattr(self, field.name)[rows] for field in fields(Counts)))
+
 
 def customers(scenario: Scenario) -> tuple[Array, Array]:
     """The buses to which the band applies, customer by customer, and where each customer's begin."""

@@ -27,6 +27,23 @@ class Sample:
     def weights(self) -> Array:
         return np.bincount(self.of_day, minlength=len(self.days))
 
+    def drawn_from_the_rest(self, random: np.random.Generator) -> tuple[Array, Array]:
+        """One other day of each group that has any, by chance, and that group's place in `days`.
+
+        A group's middle day is smoother than most, so only such days show a bias.
+        """
+        rest = random.permutation(np.setdiff1d(np.arange(DAYS), self.days))
+        places, firsts = np.unique(self.of_day[rest], return_index=True)
+        return rest[firsts], places
+
+    def with_days(self, more: Array) -> "Sample":
+        """Each day is then stood for by the nearest of those in its group."""
+        days = np.union1d(self.days, more)
+        apart = np.where(self.of_day[:, None] == self.of_day[days], cdist(self.traits, self.traits[days]), np.inf)
+        of_day = apart.argmin(axis=1)
+        of_day[days] = np.arange(len(days))
+        return Sample(days, of_day, self.traits)
+
     def error(self, figures: Array) -> Array:
         """Of the year's sum, from a row of figures for each of `days`.
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.launch.year.accuracy import error_of_speed, is_slow_enough, negligible
+from fairvolt.launch.year.accuracy import error_of_sum, has_days_enough, is_slow_enough, negligible
 from fairvolt.launch.year.alternatives import Alternative
 from fairvolt.launch.year.counts import Counts
 from fairvolt.launch.year.days import Sample, sample_of, unseen_stretches
@@ -44,6 +44,7 @@ class Effort:
     speed: float = USUAL_SPEED
     checked_days: int = USUAL_CHECKED_DAYS
     may_slow: bool = False  # for each row with boxes, until its check agrees
+    may_add_days: bool = False  # until days that they have not seen agree with the figures
 
     def __post_init__(self) -> None:
         if not 1 <= self.days <= DAYS:
@@ -83,7 +84,7 @@ class Estimate:
         """The year's figures times `mix`, and their error: NaN if it is not known."""
         days = totals(self.days) @ mix
         missed = np.full_like(days, np.nan) if self.missed is None else self.missed @ mix
-        return self.yearly(days), np.hypot(self.sample.error(days), error_of_speed(missed))
+        return self.yearly(days), np.hypot(self.sample.error(days), error_of_sum(missed))
 
 
 @dataclass(frozen=True)
@@ -102,6 +103,7 @@ def year(
     jobs: int | None = None,
     out: Path | None = None,
     on_slowing: Callable[[Alternative, float], object] = lambda row, speed: None,
+    on_more_days: Callable[[int], object] = lambda days: None,
 ) -> Year:
     """`out` keeps what is done, so that the same inputs go on from there."""
     worlds = {row.name: row for row in rows if not row.same_as}
@@ -151,13 +153,51 @@ def year(
         on_slowing(worlds[name], days[name].speed)
     run_missing(days.items(), "days with boxes, more slowly")
 
+    of_days = {name: all_counts[name, days[name]] for name in worlds}
+
+    def counts_of(names: Iterable[str], more: Array) -> dict[str, Counts]:
+        tasks = {name: (name, replace(days[name], starts_s=tuple((more * DAY_S).tolist()))) for name in names}
+        run_missing(tasks.values(), f"{len(more)} unseen days")
+        return {name: all_counts[task] for name, task in tasks.items()}
+
+    for has_boxes in samples if effort.may_add_days else ():
+        own = {name: of_days[name] for name, row in worlds.items() if row.has_boxes == has_boxes}
+        samples[has_boxes], own = with_days_enough(scenario, samples[has_boxes], own, counts_of, on_more_days)
+        of_days |= own
+
     def estimate(row: Alternative) -> Estimate:
-        own = days[name := row.same_as or row.name]
-        of_days, missed = all_counts[name, own], np.subtract(*checked(name)) if count else None
-        missed = 0 * totals(of_days) if own.speed == 1 else missed
-        return Estimate(row, samples[row.has_boxes], of_days, missed, own.speed)
+        speed = days[name := row.same_as or row.name].speed
+        missed = 0 * totals(of_days[name]) if speed == 1 else np.subtract(*checked(name)) if count else None
+        return Estimate(row, samples[row.has_boxes], of_days[name], missed, speed)
 
     return Year(scenario, weather, effort, list(map(estimate, rows)))
+
+
+def with_days_enough(
+    scenario: Scenario,
+    sample: Sample,
+    counts: dict[str, Counts],
+    counts_of: Callable[[Iterable[str], Array], dict[str, Counts]],
+    on_more_days: Callable[[int], object],
+) -> tuple[Sample, dict[str, Counts]]:
+    """Holds each row's figures against an unseen day of every group, which then joins the sample, until they agree."""
+    random, agrees = np.random.default_rng(scenario.seed), not counts
+    while not agrees and len(sample.days) < DAYS:
+        more, places = sample.drawn_from_the_rest(random)
+        on_more_days(len(more))
+        unseen, rest = counts_of(counts, more), sample.weights[places, None] - 1
+        agrees = all(
+            has_days_enough(
+                sample.weights @ totals(seen),
+                rest * (totals(unseen[name]) - totals(seen)[places]),
+                negligible(scenario, seen),
+            )
+            for name, seen in counts.items()
+        )
+        in_order = np.r_[sample.days, more].argsort()
+        counts = {name: Counts.joined([seen, unseen[name]]).of_rows(in_order) for name, seen in counts.items()}
+        sample = sample.with_days(more)
+    return sample, counts
 
 
 def whole_days(scenario: Scenario, days: Array, speed: float) -> Stretches:

@@ -130,13 +130,18 @@ def conclusion(results: list[Result]) -> str:
 
 def notes(study: Year, prices: Mapping[str, float]) -> list[str]:
     effort, rows = study.effort, [each.alternative for each in study.estimates]
-    method = f"The figures are of {_days(effort.days)}"
+    days = {True: effort.days, False: effort.days_without_boxes}
+    days |= {each.alternative.has_boxes: len(each.sample.days) for each in study.estimates}
+    if days[True] == days[False] or len({row.has_boxes for row in rows}) == 1:
+        method = f"The figures are of {_days(days[rows[0].has_boxes])}"
+    else:
+        method = f"With boxes, the figures are of {_days(days[True])}, and with none of {_days(days[False])}"
     if effort.speed > 1:
         speeds = [(each.alternative.title, each.speed) for each in study.estimates if each.alternative.has_boxes]
         paces = " and ".join(f'{_pace(speed)} for "{title}"' for title, speed in speeds) or _pace(effort.speed)
         method = (
-            f"With boxes, the figures are of {_days(effort.days)}, with the weather {paces}. "
-            f"With none, they are of {_days(effort.days_without_boxes)}, in steps of "
+            f"With boxes, the figures are of {_days(days[True])}, with the weather {paces}. "
+            f"With none, they are of {_days(days[False])}, in steps of "
             f"{effort.speed_without_boxes * TICK_S:g} s"
         )
     if effort.speed == 1:
