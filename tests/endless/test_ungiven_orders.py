@@ -120,4 +120,4 @@ def test_a_restarted_grid_process_0_gives_an_order_while_its_recorder_still_load
         try:
             until(lambda: len(fleet.paused()) == 12)
         finally:
-            os.kill(recorder, signal.SIGCONT)
+            os.kill(recorder, signal.SIGKILL)
