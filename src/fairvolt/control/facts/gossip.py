@@ -24,7 +24,7 @@ from fairvolt.control.facts.fact import (
 )
 from fairvolt.control.facts.holder import Holder, latest_among
 from fairvolt.control.facts.holding import Change, Holding, Offer, offer_of
-from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts, whole_facts_in
+from fairvolt.control.facts.letters import Summary, bucket_of, checksum_in, is_about_facts, whole_facts_in
 from fairvolt.control.facts.saving import Saving
 from fairvolt.control.frames import Delivery, Mail, addressees
 from fairvolt.control.mesh.airtime import is_crowded
@@ -39,6 +39,7 @@ _LETTER_GAP_TICKS = 2
 # With no channel to share all push a switch's state: over a long mesh it is as fast as each hop's quickest try.
 _LINK_PUSH_TICKS = (0, 2, 4)
 _FACTS_OF_A_TRANSFER = 3
+_MOST_ASSEMBLED = 4096
 
 
 def admit_all(fact: Fact) -> bool:
@@ -71,6 +72,7 @@ class Facts:
         self._sending: dict[int, int] = {}  # the tick at which each may send its next letter
         self._saving = Saving()
         self._handed: list[int] = []  # devices, since the last step
+        self._assembled: dict[bytes, Fact] = {}  # from parts, lately and by any controller
         self._mail: list[Mail] = []
         self._tick = 0
         self._ids = fleet.settings["id"]
@@ -277,16 +279,28 @@ class Facts:
         for row, mail in dict.fromkeys(letters):
             if (holder := holders.get(ids[row])) and (holder.holding, mail.body) in old_news and not holder.has_letters:
                 continue
+            if holder and self._has_the_whole(holder, mail.body):
+                old_news.add((holder.holding, mail.body))
+                continue
             self._read(row, mail)
             held, facts = (holding := holders[ids[row]].holding).unsigned, whole_facts_in(mail.body)
             if facts and all(held.get(fact.key) == fact for fact in facts):
                 old_news.add((holding, mail.body))
+
+    def _has_the_whole(self, holder: Holder, part: bytes) -> bool:
+        """A crowd that has an order need not each put it together again, whenever one that lacks it is told."""
+        fact = self._assembled.get(checksum_in(part))
+        return fact is not None and holder.facts.get(fact.key) == fact and not holder.has_letters
 
     def _read(self, row: int, mail: Mail) -> None:
         holder = self._holder(row)
         if summary := Summary.decode(mail.body):
             self._answer(row, mail.sender, summary)
         for fact in holder.facts_in(mail.body):
+            if self.is_short_of_time and (checksum := checksum_in(mail.body)):
+                if len(self._assembled) >= _MOST_ASSEMBLED:
+                    self._assembled.clear()
+                self._assembled[checksum] = fact
             if fact == holder.facts.get(key := fact.key):
                 holder.note_told(key)
             else:

@@ -75,6 +75,11 @@ def whole_facts_in(body: bytes) -> list[Fact]:
     return list(decoded(body[1:])) if body[:1] == _FACTS else []
 
 
+def checksum_in(body: bytes) -> bytes:
+    """Of the fact that this letter is a part of. Empty for any other letter."""
+    return body[1 : 1 + CHECKSUM_BYTES] if body[:1] == _PART else b""
+
+
 class Reader:
     """Parts are named by their fact's content, so those of different senders and repeats fit together."""
 
