@@ -15,6 +15,18 @@ from fairvolt.control.settings import NOBODY
 ORDER, SWITCH = Fact(FactKind.ORDER, 1, 1, (0,), bytes(150)), Fact(FactKind.SWITCH, 1, 1, (0,), b"1")
 
 
+def test_of_a_crowd_that_holds_an_order_only_one_puts_it_together_again():
+    facts = Facts(commission(village(12)), overhears=False)
+    facts.is_short_of_time, read = True, facts._read
+    for device in range(11):
+        facts.catch_up(device, ORDER)
+    readers = []
+    facts._read = lambda row, mail: (readers.append(row), read(row, mail))
+    mail = [(row, Mail(0, int(NOBODY), body)) for row in range(1, 12) for body in first_letters([ORDER])[0]]
+    facts.step(Delivery.nothing(12, Slam.frame_type())._replace(mail=mail), [], np.ones(12, bool))
+    assert {*readers} == {1, 11} and ORDER in facts.held_by(11).values()
+
+
 def rows_that_read(facts, fact):
     read = set()
     facts._read = lambda row, _: (read.add(row), facts._holder(row))

@@ -15,7 +15,7 @@ from fairvolt.cluster.grid_process.leap_guard import LeapGuard
 from fairvolt.cluster.grid_process.main import GridProcess
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.undone_orders import note_leap
-from fairvolt.control.orders.leaps import Leap, LeapWatch
+from fairvolt.control.orders.leaps import Leap, LeapWatch, state_leap
 from fairvolt.record import layout
 from fairvolt.scenario.events import with_events
 from fairvolt.wire.datagram import Kind
@@ -97,6 +97,15 @@ def test_so_does_one_of_a_zone_whose_controllers_are_all_down_meanwhile():
     running.node.step = lambda tick, clock_s, measured: step(tick, clock_s - 40, measured)
     running._run.grid.skip_to(470)
     running.wait(20)
+    assert running.idle == [0, 1, 2, 3]
+
+
+def test_a_host_that_hears_of_a_leap_late_takes_up_a_pause_that_seemed_over():
+    running = after_a_skip(lost_s=40)
+    running.wait(9)
+    assert running.idle == []
+    state_leap(running.core.keeping.stores[0], FIRST_ZONE.number, Leap(59, 400))
+    running.wait(2)
     assert running.idle == [0, 1, 2, 3]
 
 

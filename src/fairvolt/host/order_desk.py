@@ -60,6 +60,8 @@ def parse_orders(message: Mapping[str, Any]) -> OrderRequest:
         facts = tuple(map(fact_from_text, message.get("signed", ())))
     except (TypeError, ValueError):
         raise InputError("`signed` must be a list of signed orders, in hexadecimal") from None
+    if any(fact.zones != (zone,) for fact in facts):  # it is checked against that zone's orders alone
+        raise InputError("`signed` must have only orders for that `zone`")
     via = name_field(message) if "device" in message else None
     if not (isinstance(ids := message.get("about", []), list) and all(type(each) is int for each in ids)):
         raise InputError("`about` must be a list of orders' ids, as numbers")

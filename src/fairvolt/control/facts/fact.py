@@ -37,6 +37,7 @@ class FactKind(IntEnum):
     SWITCH_WORDS = 131  # see `switch_words`
 
 
+_ORDER = FactKind.ORDER.value
 OF_THE_WIRES = FactKind.SWITCH, FactKind.IN_SERVICE
 NEVER_PASSED_ON = FactKind.HOME, FactKind.RUN_OUT, FactKind.HEARSAY, FactKind.LEAPS, FactKind.SWITCH_WORDS
 
@@ -52,6 +53,9 @@ class Fact(NamedTuple):
 
     @property
     def key(self) -> Key:
+        """Whoever gives an order chooses its subject, and must not displace another zone's order with that."""
+        if self.kind == _ORDER and self.zones:
+            return _ORDER, self.zones[0] << 32 | self.subject
         return self.kind, self.subject
 
     @property

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable
 from dataclasses import replace
-from functools import lru_cache
+from functools import cache, lru_cache
 from typing import Any
 
 import numpy as np
@@ -100,7 +100,16 @@ class Orders:
 
     def note_leaps(self, statements: Iterable[Statement], are_all: bool) -> None:
         if zones := self.leaps.take(statements, are_all):
-            timed = [device for device, ends in self._end_ticks.items() if any(each.zone in zones for each in ends)]
+
+            @cache
+            def may_bind(holding: Holding) -> bool:  # also by an order that seemed spent, and so has no end tick
+                return any(fact.zones[0] in zones for fact in holding.binding.values())
+
+            timed = [
+                device
+                for device, ends in self._end_ticks.items()
+                if may_bind(self._facts.holding(device)) or any(each.zone in zones for each in ends)
+            ]
             self.note_news(timed)
             for device in timed:
                 del self._end_ticks[device]
