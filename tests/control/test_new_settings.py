@@ -113,6 +113,22 @@ def test_one_rows_new_zone_and_relay_build_and_copy_no_other_row(monkeypatch):
     assert controllers._rule.lanes.settings["zone"][[6, 7, 200]].tolist() == [0, 2, 0]
 
 
+@pytest.mark.parametrize(("before", "after"), [([], [3]), ([3], []), ([2, 5], [5, 7])])
+def test_controllers_go_on_with_new_links_that_give_them_other_relays(before, after):
+    def relaying(rows):
+        (relays := np.full((10, 1), NOBODY))[rows] = 1
+        return Controllers(replace(commission(zone(10)), relays=relays), find_rule(DEFAULT_RULE))
+
+    old, new = relaying(before), relaying(after)
+    old._rule._agree.draft.caps.quiet_s[:] = 1 + old._lane_row[:, None]
+    old.hand_over(new, TEN, np.ones(10, bool))
+    relays = [
+        1 + row if row in before else np.asarray(relaying(after)._rule._agree.draft.caps.quiet_s)[-1, 0]
+        for row in after
+    ]
+    assert np.asarray(new._rule._agree.draft.caps.quiet_s)[:, 0].tolist() == [*(1 + TEN), *relays]
+
+
 def test_the_settings_that_it_was_given_are_never_written_to():
     world = zone(10)
     controllers = Controllers(fleet := commission(world), find_rule(DEFAULT_RULE))
