@@ -40,6 +40,7 @@ MEASUREMENT = np.dtype(
         ("still_ticks", "<u2"),  # since a stepper last moved, up to LONG_STILL_TICKS; see also `shown_curves`
         ("orders_digest", "<u4"),  # these two as a command last gave them
         ("restraints", "<u2"),
+        ("rating", "<u2"),  # the `rating_code` of that version, or 0 if the inverter shows none
     ],
     align=True,
 )
@@ -117,6 +118,11 @@ def shown_curves(measured: Array) -> Array:
 def curve_digest(curves: Any) -> Any:
     """16 bits by which an inverter shows which curve it holds, or that it holds none. Never TAKES_NO_CURVE."""
     return np.uint16((curves * np.uint64(0x9E3779B97F4A7C15)) >> np.uint64(48)) | np.uint16(1)
+
+
+def rating_code(scale: Any, enrolled: Any) -> Any:
+    """16 bits by which an inverter shows what it has committed, to a 1,600th of its rating. Never 0."""
+    return np.uint16(min(np.float64(scale) * 1600, 32766.0) + 1 + 32768 * enrolled)
 
 
 class Why(IntEnum):

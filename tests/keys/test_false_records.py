@@ -7,12 +7,16 @@ pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 from drill_agents import Street
 from known_faults import assert_mended, still_broken
-from rigs.processes.credentials import keyring_of
+from rigs.processes.credentials import AUTHORITY, keyring_of
 
 from fairvolt.control.registry.records import Entry
+from fairvolt.control.registry.seal import Seal
 from fairvolt.host.revocation_facts import RevocationFacts
+from fairvolt.keys.authority import Authority
 from fairvolt.keys.credential import credential_in
 from fairvolt.keys.keyring import Keyring
+from fairvolt.keys.machine import Machine
+from fairvolt.keys.revocations import Revocations
 
 
 class KeyedStreet(Street):
@@ -31,11 +35,12 @@ class KeyedStreet(Street):
             RevocationFacts(box.node.core, Keyring(credential_in(keyring_of(device, "agent").credential.text())))
         return box
 
-    def scale_after_a_lie(self, disk, versions_ahead):
+    def scale_after_a_lie(self, disk, versions_ahead, forger=None):
         record = self.serving[0].node.registry.record(0)
         self.kill(0, disk, down_ticks=100)
         self.kill(1, down_ticks=5)
         false = record._replace(version=record.version + versions_ahead, scale=1.0)
+        false = forger.put_on(false) if forger else false
         self.disks[1].write(self.tick, [Entry(1, 0, false.version, false.encode())])
         self.disks[1].poll(self.tick + 1)
         self.run(40)
@@ -62,11 +67,28 @@ def test_a_record_from_before_the_box_had_its_key_is_taken_back(lost):
     assert street.status(0)["scale"] == 0.5
 
 
-@still_broken("a record of an earlier release has no seal")
 def test_so_it_does_at_the_first_start_with_that_key():
     street = KeyedStreet(has_keys=False)
     street.has_keys = True
-    assert_mended((scale := street.scale_after_a_lie("kept", 1)) == 0.5, scale)
+    assert street.scale_after_a_lie("kept", 1) == 0.5
+
+
+@pytest.mark.parametrize("earlier_key", [b"", b"an old operator's"])
+@pytest.mark.parametrize("disk", ["kept", "lost"])
+def test_a_running_box_seals_its_record_as_soon_as_it_has_a_new_key(earlier_key, disk):
+    street, forger = KeyedStreet(has_keys=False), Seal()
+    seal, forger.key = street.serving[0].node.core.seal, lambda: earlier_key
+    for key in (earlier_key, keyring_of(0, "agent").credential.record_key):
+        seal.key = lambda key=key: key
+        street.run(15)
+    street.has_keys = True
+    assert street.scale_after_a_lie(disk, 1, forger) == 0.5
+
+
+def test_whoever_has_a_replaced_operators_key_cannot_make_a_boxs_seal():
+    lineage, box = AUTHORITY.appointing(later := bytes(range(32))), Machine("agent", 0, 0, ("127.0.0.1", 1))
+    old, new = (each.credential(box, 1, Revocations()) for each in (AUTHORITY, Authority(later, lineage)))
+    assert old.merged(new).record_key == new.merged(old).record_key == new.record_key != old.record_key
 
 
 @still_broken("a start waits for the newest version that any neighbor names")

@@ -2,16 +2,13 @@
 
 from contextlib import ExitStack, closing
 
-import numpy as np
 import pytest
 from keys.test_links import Street
 from known_faults import assert_mended, still_broken
-from rigs.drills.hosts import Drill, settle, village
 from rigs.processes.credentials import keyring_of
 from rigs.processes.real_cluster import until
 
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry
-from fairvolt.control.rules import find_rule
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import Right
 from fairvolt.wire.addresses import loopback_addresses
@@ -65,21 +62,3 @@ def test_no_single_neighbor_stops_a_box_as_if_that_was_replaced():
     street.run(30)
     street.settle()
     assert_mended(street.serving[0] is box, box.node.registry.recovery.delay)
-
-
-@pytest.mark.parametrize("disk", ["kept", pytest.param("lost", marks=still_broken("hosts seal no records"))])
-def test_a_host_takes_no_false_record_from_a_stolen_one(disk, monkeypatch):
-    drill = Drill(village(12), placed=np.arange(12) % 3, rule=find_rule("none"))
-    drill.run(1)
-    true = settle(drill, "cut", device=0, scale=0.5).record
-    false, stolen = true._replace(scale=1.0), drill.disks[1]
-    copies = [entry for entry in stolen.load(drill.holders_on(1)) if entry[1:3] == (0, true.version)]
-    stolen.write(drill.tick, [entry._replace(body=false.encode()) for entry in copies])
-    stolen.poll(drill.tick + 1)
-    monkeypatch.setattr(drill.judge, "_contents", {})  # or it would end the drill at this very breach
-    drill.kill(1, down_ticks=1)
-    drill.freeze(2, 20)  # so that the thief answers first
-    drill.kill(0, disk, down_ticks=1)
-    drill.step()
-    drill.run_until(lambda: "scale" in drill.status(0), 10)
-    assert_mended((scale := drill.status(0)["scale"]) == 0.5, scale)

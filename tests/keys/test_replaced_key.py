@@ -113,10 +113,11 @@ def test_a_box_that_is_replaced_afterwards_can_open_its_record(tmp_path):
     with Machines(tmp_path, boxes=[4]) as machines:
         before = machines.folder.keys.credential(box := machines.all[0])
         assert [machines.do(*REPLACE) for _ in range(11)] == [0] * 10 + [2]
+        sealing = machines.keyrings[box].credential.record_key
         preparing = ["prepare", tmp_path / "tables", "--agents", tmp_path / "boxes.csv", "--out", machines.folder.path]
         assert main([*map(str, preparing)]) == machines.do("reissue", box.name) == machines.do("keys") == 0
         after = machines.folder.keys.credential(box)
-        assert after.record_key == before.record_key and before.authority not in after.trusted
+        assert after.record_key == sealing != before.record_key and before.authority not in after.trusted
 
 
 def test_a_retired_key_can_neither_appoint_nor_revoke_nor_link():

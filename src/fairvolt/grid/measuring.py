@@ -13,11 +13,12 @@ from fairvolt.signals import (
     ON_STANDBY_SINCE_START,
     TAKES_NO_CURVE,
     curve_digest,
+    rating_code,
 )
 from fairvolt.units import Array
 
 _Measurements = Annotated[Array, array_of(MEASUREMENT)]
-_digest = inlined(curve_digest)
+_digest, _rating = inlined(curve_digest), inlined(rating_code)
 
 
 class Readings(NamedTuple):
@@ -59,7 +60,7 @@ def _fill(
         shown["p_kw"], shown["q_kvar"], shown["sun_kw"] = readings.p_kw[row], readings.q_kvar[row], readings.sun_kw[row]
         shown["cmd_kw"], shown["cmd_kvar"] = held.set_point[0, row], held.set_point[1, row]
         shown["epoch"], shown["start"] = in_force.epoch[row], in_force.start[row]
-        shown["version"] = in_force.version[row]
+        shown["version"], shown["rating"] = in_force.version[row], _rating(in_force.scale[row], in_force.enrolled[row])
         is_starting = held.epoch[row] != latest_epoch[row]
         if held.on_standby[row]:
             shown["position"] = ON_STANDBY_SINCE_START if is_starting else ON_STANDBY

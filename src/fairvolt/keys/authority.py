@@ -67,7 +67,7 @@ class Authority:
             self._certificate_of(machine, api.badge),
             self.signed(revocations),
             self.frame_key(revocations) if machine.is_box else None,
-            record_key=_derived(self._first_key, b"records %d" % machine.number)[:RECORD_KEY_BYTES] * machine.is_box,
+            record_key=_derived(self._key, b"records %d" % machine.number)[:RECORD_KEY_BYTES] * machine.is_box,
             lineage=self.lineage,
         )
 

@@ -23,7 +23,7 @@ class Credential(NamedTuple):
     revocations: Fact  # the latest that it knows of
     frame_key: FrameKey | None  # a box's
     rivals: tuple[Fact, ...] = ()  # earlier revocations that the latest did not know of
-    record_key: bytes = b""  # a box's, which no rotation changes
+    record_key: bytes = b""  # a box's, which only a new operator's key changes
     lineage: Lineage | None = None  # once the operator's key is being replaced, or has been
 
     @property
@@ -76,12 +76,13 @@ class Credential(NamedTuple):
             lists = tuple(each for each in lists if is_signed(each, both.trusted)) or self.lists
             frame_keys = [each for each in frame_keys if is_signature(each.signature, each.statement, both.trusted)]
         latest, *rivals = uncovered(lists)
-        return max(self, other, key=lambda each: (both.authorities.index(each.authority), each.serial))._replace(
+        later = max(self, other, key=lambda each: (both.authorities.index(each.authority), each.serial))
+        return later._replace(
             lineage=both.lineage,
             revocations=latest,
             rivals=tuple(rivals),
             frame_key=max(frame_keys, default=self.frame_key),
-            record_key=self.record_key or other.record_key,
+            record_key=later.record_key or self.record_key or other.record_key,
         )
 
 

@@ -48,7 +48,7 @@ class AgentRegistry(Registry):
         self.transport.tune(fleet.settings)
         self._submitted_ticks: dict[Request, int] = {}
         self._held: list[Answer] = []
-        self._saw_twin = False
+        self._saw_twin, self._seal_key = False, b""
         self._lets_go = False  # it acts on a release that is not stored yet
         self._confirm_tick: int | None = None  # unless that is stored by then
         needed, host = majority(len(ids)), int(placement.hosts[0])
@@ -179,6 +179,9 @@ class AgentRegistry(Registry):
             self.recovery.doubt(frozen_ticks=tick - self._tick)
         self._tick = tick
         owner = self._owners.get(self._device)
+        if self.is_current and self._seal_key != (key := self.seal.key()):
+            self._seal_key = key
+            self._busy.add(self._device)
         if not self.is_held:
             copied = (owner.copied or owner.record) if owner else None
             self.recovery.step(tick, copied, bool(owner and owner.page_is_lost))

@@ -18,7 +18,7 @@ from fairvolt.control.registry.epochs import Epochs
 from fairvolt.control.registry.links import LinksByNeighbor
 from fairvolt.control.registry.old_pages import ShelvingStore
 from fairvolt.control.registry.orphans import Orphans
-from fairvolt.control.registry.owner import RecordOwner
+from fairvolt.control.registry.owner import RecordOwner, is_as_shown
 from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.rating import Rating
 from fairvolt.control.registry.records import Answer, DeviceRecord, Entry, Request, is_record
@@ -161,7 +161,7 @@ class Registry:
             version = int(measured["version"][row])
             owner = self._owner(row)
             was_starting = owner.committing is None
-            owner.see_version(version)
+            owner.see_version(version, int(measured["rating"][row]))
             self.columns.version[row] = version
             device = int(self._ids[row])
             self._busy.add(device)
@@ -227,7 +227,8 @@ class Registry:
             seen[host] += 1
             may_rest = seen[host] > _OWNERS_AT_A_START and device not in self._owners and device not in self._resting
             body = may_rest and self.replicas.find(device, device, version)
-            if body and (record := DeviceRecord.decode(device, version, body)):
+            record = DeviceRecord.decode(device, version, body) if body else None
+            if record and is_as_shown(record, measured["rating"].item(row)):
                 self._resting[device] = record, self._tick
                 self._timers.check_soon(self._tick, device, count_on[host])
                 resting.append(row)

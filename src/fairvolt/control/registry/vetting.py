@@ -28,6 +28,13 @@ class Vetting:
         self._search.step(tick)
         self.age_ticks += 1
 
+    def _is_outvoted(self, record: DeviceRecord) -> bool:
+        """It frees the device, and is news to its own disk and to a majority. Only two old disks could explain that."""
+        if not (own := self._own):
+            return False
+        unaware = sum(0 < version <= own.version for version in self._named.values())
+        return unaware >= self._context.other_copies and (record.scale > own.scale or record.enrolled > own.enrolled)
+
     def _judge(self) -> None:
         """One with no seal is from before it had the key, unless an earlier one has a seal."""
         is_sealed, given = self._context.seal.passes, [*self._given.values()]
@@ -36,7 +43,7 @@ class Vetting:
         self.record = next((each for each in newest.values() if is_sealed(each) or given.count(each) > 1), None)
         if self.record or unheard == self._version:
             return
-        if any(map(is_sealed, filter(None, (self._own, *given)))):
+        if any(map(is_sealed, filter(None, (self._own, *given)))) or any(map(self._is_outvoted, newest.values())):
             self.liars = set(newest)
         elif len(given) > 1 or not unheard:
             self.record = next(iter(newest.values()))
