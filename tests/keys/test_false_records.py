@@ -86,7 +86,7 @@ def test_a_running_box_seals_its_record_as_soon_as_it_has_a_new_key(earlier_key,
 
 
 def test_whoever_has_a_replaced_operators_key_cannot_make_a_boxs_seal():
-    lineage, box = AUTHORITY.appointing(later := bytes(range(32))), Machine("agent", 0, 0, ("127.0.0.1", 1))
+    lineage, box = AUTHORITY.appointing(later := bytes(32)), Machine("agent", 0, 0, ("127.0.0.1", 1))
     old, new = (each.credential(box, 1, Revocations()) for each in (AUTHORITY, Authority(later, lineage)))
     assert old.merged(new).record_key == new.merged(old).record_key == new.record_key != old.record_key
 
