@@ -190,12 +190,10 @@ def test_a_band_holds_through_a_lost_disk_while_it_hears_nobody():
     assert run.cluster.node.fleet.settings["band_pu"].max() == pytest.approx(1.03)
 
 
-@still_broken("a box's mark has room for a check of only 31 values")
 def test_no_renewal_of_a_reserve_has_the_mark_of_the_first():
     first, *renewals = (Order(0, id_, OrderKind.RESERVE, packed(0.8), id_, 600) for id_ in range(1001))
     alike = sum(mark_of([first, each], ()) == mark_of([first], ()) for each in renewals)
-    assert alike < 50
-    assert_mended(not alike, alike)
+    assert not alike
 
 
 @still_broken("its inverter would show no mark either if the pause had come just before the crash")

@@ -4,6 +4,7 @@ If the disk does not give that mark, the box asks its radio neighbors.
 """
 
 from collections.abc import Collection
+from itertools import chain
 
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.facts.neighbor_poll import NeighborPoll
@@ -15,6 +16,7 @@ from fairvolt.control.orders.marks import (
     SOME_PAUSE,
     given_later,
     is_accounted_for,
+    is_among,
     mark_of,
     name_of_latest,
     past_marks,
@@ -55,13 +57,14 @@ class BoxDoubts(Doubts):
 
         If its disk gives another mark, it keeps to this one until it has caught up.
         """
-        self._named, self._recalled = divmod(kept, MARKS)
+        self._named, self._recalled = divmod(kept, MARKS) if kept > 0 else (0, kept)
         self.unreviewed.add(self._device)
 
     def to_keep(self, in_force: Collection[Order]) -> int:
         """Its mark and the name of an order, in one number."""
         name = self._named if is_idle(self.presumed(self._device)) else name_of_latest(in_force)
-        return name * MARKS + (self._recalled or self._mark)
+        mark = self._recalled or self._mark
+        return mark if mark < 0 else name * MARKS + mark
 
     def note_move(self, device: int, left_zone: int) -> None:
         super().note_move(device, left_zone)
@@ -127,7 +130,7 @@ class BoxDoubts(Doubts):
         past = (past_marks(tuple(sorted(each, key=each.__getitem__))) for each in timed)
         obeyed = *now.standing, *(order for order, tick in at_start.end_ticks.items() if tick > at_start.tick)
         explains = mark == SOME_PAUSE and any(order.idles for order in obeyed)
-        return explains or mark == mark_of(now.standing, now.end_ticks) or any(mark in marks for marks in past)
+        return explains or any(is_among(mark, marks) for marks in chain([{mark_of(now.standing, now.end_ticks)}], past))
 
     def _is_welcome(self, heard: Delivery, zone: int) -> bool:
         """Whether a member of its new zone that has no doubt holds the same facts. A mere relay may be just as new."""

@@ -1,4 +1,8 @@
-"""A box's order mark: its restraints and a check of the orders behind them, in 15 bits that its record keeps."""
+"""A box's order mark: its restraints and a check of the orders behind them, in one number that its record keeps.
+
+The mark of a box that is idle is above `SOME_PAUSE`. That of reserve orders and bands is below 0, where a wide check has
+room. The marks between are those of earlier releases, with a narrow one.
+"""
 
 import math
 import struct
@@ -14,7 +18,10 @@ SOME_PAUSE = IDLE  # or an opt-out. The marks above it say which
 MARKS = 2**15
 _CHECKS = MARKS - SOME_PAUSE - 1
 _MOST_ENDS = 4  # each is one more chance in `_CHECKS` that a lost pause goes unseen
+_NARROW_CHECKS = SOME_PAUSE // RESERVES_AND_BANDS
+_WIDE_CHECKS = _NARROW_CHECKS * 2**27  # a multiple, so that a wide check shows the narrow one
 _MOST_GUESSES = 4  # each is one more chance that a mark is borne out without an order that it had
+_MOST_WIDE_GUESSES = 32  # for the time that they take
 _NAME = struct.Struct("<HII")
 
 
@@ -25,8 +32,14 @@ def mark_of(in_force: Collection[Order], unended: Iterable[Order]) -> int:
     """
     if is_idle(restraints := restraints_of(in_force)):
         return idle_mark(unended)
-    check = sum(map(_check_of, in_force)) % (SOME_PAUSE // RESERVES_AND_BANDS)
-    return restraints and restraints + RESERVES_AND_BANDS * check
+    check = sum(map(_check_of, in_force)) % _WIDE_CHECKS
+    return restraints and restraints + RESERVES_AND_BANDS * (check - _WIDE_CHECKS)
+
+
+def is_among(mark: int, marks: Iterable[int]) -> bool:
+    """The first may be of an earlier release."""
+    narrowed = _NARROW_CHECKS * RESERVES_AND_BANDS
+    return any(mark in (each, each % narrowed if each < 0 else each) for each in marks)
 
 
 @lru_cache(maxsize=64)
@@ -48,7 +61,8 @@ def is_borne_out(mark: int, unended: Collection[Order], ends: Iterable[Order]) -
         had = [*unended, *(end.before_its_end() for end in last_ends[:count])]
         if is_idle(mark) and mark == idle_mark(had):
             return True
-        if not is_idle(mark) and mark in past_marks(tuple(sorted(had, key=lambda order: order.until_s or math.inf))):
+        by_end = tuple(sorted(had, key=lambda order: order.until_s or math.inf))
+        if not is_idle(mark) and is_among(mark, past_marks(by_end)):
             return True
     return False
 
@@ -56,7 +70,7 @@ def is_borne_out(mark: int, unended: Collection[Order], ends: Iterable[Order]) -
 def given_later(former: Collection[Order], mark: int, native: list[Order], ends: list[Order]) -> set[Order]:
     """The orders of its former home that, by the mark, were given after the box had left."""
     by_date = sorted(former, key=lambda order: order.given_s)
-    for had in reversed(range(min(len(by_date) + 1, _MOST_GUESSES))):
+    for had in reversed(range(min(len(by_date) + 1, _MOST_WIDE_GUESSES if mark < 0 else _MOST_GUESSES))):
         if is_borne_out(mark, native + by_date[:had], ends):
             return set(by_date[had:])
     return set()
