@@ -6,7 +6,7 @@
 
 **Fix.** Of two ended rotations with one serial number, the one that does not name a revoked machine was unaware, and that machine's new key is void.
 
-**Left open.** If the unaware one is cut short, it still passes for the other. A rotation's own list lacks names until it ends, and taking that for a rival's [voided drained hosts](a-rotation-took-itself-for-a-rival.md).
+**If it is cut short** (K54 in the inventory), the unaware one passed for the other. A rotation's own list lacked names until it ended, and taking that for a rival's [voided drained hosts](a-rotation-took-itself-for-a-rival.md). The list that it hands out now has the names that its end will add, so any rotation with the same serial number counts as a rival.
 
 **Test.** `tests/keys/test_revocations_grow.py::test_so_it_does_if_those_who_knew_had_a_rotation_with_the_same_serial`.
 

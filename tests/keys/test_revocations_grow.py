@@ -216,7 +216,7 @@ def test_so_it_does_if_that_rotation_was_cut_short(unaware, monkeypatch):
     assert counting(machines) == [each.name for each in machines.all if each.name != "host-3"]
 
 
-@pytest.mark.parametrize("is_cut_short", [False, pytest.param(True, marks=still_broken("it passes for the other"))])
+@pytest.mark.parametrize("is_cut_short", [False, True])
 def test_so_it_does_if_those_who_knew_had_a_rotation_with_the_same_serial(tmp_path, monkeypatch, is_cut_short):
     with Machines(tmp_path, hosts=6) as machines:
         backup = shutil.copytree(machines.folder.path, tmp_path / "backup")
@@ -235,8 +235,7 @@ def test_so_it_does_if_those_who_knew_had_a_rotation_with_the_same_serial(tmp_pa
         honest = {"host-0", "host-1", "host-2", "host-5", "grid-0"}
         assert machines.do("rotate-keys", folder=backup) == machines.do("rotate-keys") == 0
         names = {*counting(machines)}
-        assert honest <= names
-        assert_mended(names == honest, names)
+        assert names == honest
 
 
 @pytest.mark.parametrize(

@@ -119,6 +119,13 @@ class Revocations:
         later = replace(self.advanced(), reissues={**self.reissues, **serials})
         return later if later.fits else self.advanced()
 
+    def naming(self, machines: Iterable[int], serial: int) -> "Revocations":
+        """Those that a rotation leaves out, as its end will. Or that end would look like a rival's, which knew more."""
+        named = replace(
+            self, exceptions={**self.exceptions, **{each: serial for each in machines if not self.names(each)}}
+        )
+        return named if named.room > 0 else self
+
     def handing_out(self, serial: int) -> "Revocations":
         """The list for a rotation's credentials. It shows what the rotation did not know, even if that is cut short."""
         later = replace(self.advanced(), reissues={**self.reissues, _ALL_REISSUED: serial})
@@ -168,8 +175,7 @@ class Revocations:
         would_name = holder < _REISSUED and earlier.names(holder) and revoked > self.least(NAMES_KEPT)
         is_aware = self.names(holder) or max(self.last_reissue(holder), earlier.last_reissue(holder)) >= revoked
         renewed = max(self.least_of_machines, self.reissues.get(_ALL_REISSUED, 0))
-        # Two rotations may share a serial number. One that has not ended lacks names that its own end adds.
-        has_rotated_since = earlier.least_of_machines <= max(self.least_of_machines, renewed - 1)
+        has_rotated_since = earlier.least_of_machines <= renewed  # two rotations may share a serial number
         return renewed + 1 if has_rotated_since and would_name and not is_aware else self.least(holder)
 
     def _with_room(self) -> "Revocations":

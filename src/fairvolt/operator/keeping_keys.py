@@ -219,7 +219,8 @@ class KeyKeeper:
         silent = [each for each in current if each in missed and self.states[each]["status"] != "heard"]
         if len(silent) >= max(_disks_needed(len(running := self._running()) - 1), len(running) / 2):
             raise TooFewAnswer(silent)
-        self._keep(handed := before.handing_out(serial))
+        left_out = {each.number for each in self.machines} - {each.number for each in current}
+        self._keep(handed := before.naming(left_out, serial).handing_out(serial))
         renewed = self._hand_over({each: self.authority.credential(each, serial, handed) for each in running})
         behind = [machine for machine in running if machine not in renewed]
         later = replace(self.revocations.advanced(), least_of_people=serial)
@@ -230,7 +231,7 @@ class KeyKeeper:
         rotated = replace(later, least_of_machines=serial, exceptions=exceptions, reissues={})
         if rotated.room >= _ROOM_TO_REVOKE:
             revoked = {holder for holder in before.exceptions if holder < FIRST_PERSON and before.names(holder)}
-            revoked = (revoked | {each.number for each in self.machines}) - {each.number for each in current}
+            revoked = left_out | revoked - {each.number for each in current}
             names = dict.fromkeys(revoked, serial) | {NAMES_KEPT: later.least(NAMES_KEPT)}
             named = replace(rotated, exceptions=names | exceptions, reissues=later.reissues).without_ended_rotation()
             has_all_reissues = all(before.is_reissued(each.number) for each in current if before.names(each.number))
