@@ -29,11 +29,17 @@ class Street:
         self._box = witnessing.Witnessing(planned, data, None, SimpleNamespace(first_start=None), is_sure=True)
         flags = dict.fromkeys(("is_held", "is_blank", "has_requests"), False) | {"is_current": True, "has_copies": True}
         registry = SimpleNamespace(**flags, recovery=SimpleNamespace(other_witnesses=None))
+        self.uninstalled, self.tries, registry.answering, registry.call_neighbors = set(), 0, set(), self._try
         self._node = SimpleNamespace(registry=registry, engager=SimpleNamespace(mode="engaged"))
 
     def call(self, numbers):
         self.calls += 1
         self._heard_s |= dict.fromkeys(self.up.intersection(numbers), self.now_s + 0.1)
+
+    def _try(self):
+        self.tries += 1
+        self._heard_s |= dict.fromkeys(self.uninstalled, self.now_s)  # such a box keeps claiming
+        self._node.registry.answering |= self.up - self.uninstalled - {OLD}
 
     def heard_s(self, number):
         return self._heard_s[number]
@@ -70,6 +76,14 @@ def test_it_goes_on_while_its_witness_is_down_and_calls_it_sparingly(street, dow
     assert not street.starts_again_within(600) and street.calls < 600 / 3
     street.switch_on(OLD)
     assert street.starts_again_within(45)
+
+
+def test_it_goes_on_beside_a_newcomer_that_answers_nothing_as_yet_and_tries_it_sparingly(street):
+    street.uninstalled.add(NEW)
+    street.switch_on(NEW)
+    assert not street.starts_again_within(600) and street.tries < 600 / 5
+    street.uninstalled.clear()
+    assert street.starts_again_within(15)
 
 
 @pytest.mark.parametrize(("copied", "is_old"), [(None, True), ([OLD], True), ([OLD, NEW], False)])

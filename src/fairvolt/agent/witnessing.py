@@ -28,6 +28,7 @@ _LISTENING_S = 10.0  # after a start with no witness, for neighbors that an old 
 _ANSWERING_S = 2.0  # for its answer to reach the office, before it starts again
 _SPREAD_S = 3.0  # for each neighbor, so that they do not all start again at once
 _CALLING_S, _CALL_GAP_S, _REST_S = 10.0, 1.0, 30.0  # of a call of its witnesses, and after one that some have missed
+_TRYING_SHARE, _MOST_TRYING_GAP_S = 0.1, 10.0  # between calls of a newcomer: of the time since it was first heard
 _AFTER_FAILURE_S = 150.0
 
 
@@ -53,11 +54,12 @@ class Witnessing:
         self._own = self._planned if self._stored is None else self._planned & self._stored
         self.settings = replace(planned, neighbors=[each for each in planned.neighbors if each.id in self._own])
         self.absent = {id_: address for id_, address in planned.neighbors if id_ not in self._own}
-        self._met: set[int] = set()
+        self._first_heard_s: dict[int, float] = {}  # by newcomer
+        self._met: set[int] = set()  # those of them that can be witnesses
         is_alone = self.absent and not self._own
         self._listening_until_s = time.monotonic() + _LISTENING_S if is_alone and not is_sure else -math.inf
         self._due_s, self._failed_s = math.inf, -math.inf
-        self._calling_since_s = self._called_s = -math.inf
+        self._calling_since_s = self._called_s = self._tried_s = -math.inf
 
     @property
     def planned(self) -> frozenset[int] | None:
@@ -75,9 +77,12 @@ class Witnessing:
         is_waiting = self._stored is None and registry.is_blank
         if is_listening:
             link.call_expected()
-        for number in [each for each in self.absent.keys() - self._met if link.heard_s(each) > -math.inf]:
-            self._met.add(number)
+        for number in [each for each in self.absent.keys() - self._first_heard_s if link.heard_s(each) > -math.inf]:
+            self._first_heard_s[number] = now_s
             take_up(number)
+        self._try_newcomers(link, node)
+        for number in registry.answering.intersection(self._first_heard_s) - self._met:
+            self._met.add(number)
             self._due_s = min(self._due_s, now_s + _SPREAD_S * len(self._own) * random.random() * (not is_listening))
         self._keyring.installation = {
             "waits": is_waiting,
@@ -97,6 +102,17 @@ class Witnessing:
             self._met and now_s >= self._due_s and (is_listening or (is_at_leisure and self._have_all_answered(link)))
         )
         return bool(is_due) and self._store((self._stored or set()) | self._met)
+
+    def _try_newcomers(self, link: Link, node: AgentNode) -> None:
+        """One that is mounted but not installed may greet, and yet answer nothing. A start would wait for it."""
+        now_s = time.monotonic()
+        for number in self._first_heard_s.keys() - node.registry.answering:
+            gap_s = min(_TRYING_SHARE * (now_s - self._first_heard_s[number]), _MOST_TRYING_GAP_S)
+            if now_s > self._tried_s + gap_s and (
+                node.registry.is_held or link.heard_s(number) > self._tried_s - _REST_S
+            ):
+                self._tried_s = now_s
+                node.registry.call_neighbors()
 
     def _have_all_answered(self, link: Link) -> bool:
         """A start may need every witness. So a box that runs gives that up only once each has answered it just now."""

@@ -8,7 +8,7 @@ import numpy as np
 from fairvolt.control.registry.budget import BROADCAST_COST
 from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS, RecordOwner
 from fairvolt.control.registry.placement import Placement
-from fairvolt.control.registry.polls import Witnesses
+from fairvolt.control.registry.polls import Poll, Witnesses
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.control.registry.records import Answer, BarredScales, DeviceRecord, Engagement, Entry, Request
 from fairvolt.control.registry.recovery import LONG_FREEZE_TICKS, Inheritance, Recovery, Stage
@@ -39,6 +39,7 @@ class AgentRegistry(Registry):
         self.is_held = False  # its witnesses may be too few, so it claims nothing yet
         self.planned: frozenset[int] | None = None  # these two as `Recovery` takes them
         self.has_old_list = False
+        self.answering: set[int] = set()  # neighbors that are no witnesses, and have answered as one would
         self.holds_inverter = False  # its command is in force, so no replacement can have acknowledged a change
         self.replicas = self._store = WitnessStore(self._answer_as_holder, nonce)
         self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
@@ -132,6 +133,10 @@ class AgentRegistry(Registry):
         if owner := self._owners.get(self._device):
             owner.upkeep.drop_record()
         self._check_copies(self._device)
+
+    def call_neighbors(self) -> None:
+        """Once, to see which are `answering`."""
+        Poll.confirming(self._context, self._witnesses, self.recovery.epoch).step(self._tick)
 
     def start(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
         self._store.start(self._device, stored)
@@ -248,6 +253,8 @@ class AgentRegistry(Registry):
             self.recovery.hear(message)
             if self.is_current:
                 self._follow()
+        elif message.kind in (MessageType.GRANTED, MessageType.OUTRANKED):
+            self.answering.add(message.host)
 
     def _meet(self, witness: int, start: int, caught_up: bool) -> None:
         if self._witnesses.meet(self._tick, witness, start, caught_up):  # its copies may be old or gone
