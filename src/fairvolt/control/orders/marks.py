@@ -1,7 +1,7 @@
 """A box's order mark: its restraints and a check of the orders behind them, in one number that its record keeps.
 
-The mark of a box that is idle is above `SOME_PAUSE`. That of reserve orders and bands is below 0, where a wide check has
-room. The marks between are those of earlier releases, with a narrow one.
+The mark of a box that is idle is above `SOME_PAUSE`. That of reserve orders and bands is below 0, where a wide check
+has room. The marks between are those of earlier releases, with a narrow one.
 """
 
 import math
