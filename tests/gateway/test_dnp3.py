@@ -112,6 +112,20 @@ def test_the_outputs_of_a_zone_that_takes_no_orders_are_not_online():
     assert flags == {group: COMM_LOST if "OUTPUT" in group.name else ONLINE for group in Group}
 
 
+def test_with_no_master_each_point_keeps_its_latest_event_and_a_poll_goes_through_them_once(monkeypatch):
+    from fairvolt.gateway.dnp3 import EventClass, _Database
+
+    zones, readings = {f"z{number}": number for number in range(80)}, {}
+    database = _Database(zones, lambda: readings)
+    monkeypatch.setattr(database.events, "_discard", lambda _: pytest.fail("a scan for each event"))
+    for figure in (1, 2000, 4000):
+        readings |= dict.fromkeys(zones, Reading(IN_ORDER, Quality.GOOD, dict.fromkeys(FIGURES, figure), figure))
+        database.note_changes()
+    events = database.events.peek(EventClass.CLASS_2)
+    assert sorted(each.index for each in events) == [*database.points[Group.ANALOG_INPUT]]
+    assert {each.timestamp_ms for each in events} == {1000, 4_000_000} and not database.events.overflowed()
+
+
 def test_it_takes_up_an_added_host_and_a_rotated_key(site):
     site.start_fleet()
     master = outstation(site, "controls = true\nconfirm_s = 30", ALL_VERBS)

@@ -70,6 +70,15 @@ def test_a_list_that_changes_between_two_pages_loses_no_control(utility, poll, a
     assert [int(each.mrid, 16) for each in poll().programs[0].controls] == [*utility.controls]
 
 
+def test_a_list_of_programs_that_is_not_found_holds_up_no_control(utility, poll):
+    utility.program_lists, utility.default = ["/derp", "/gone", "/empty"], percent(0.9)
+    utility.add(1, percent(0.5), 0, HOUR_S)
+    assert shares(schedule := poll()) == [0.5] and schedule.is_whole
+    utility.unfound.add("/derp")
+    utility.add(2, percent(0.2), 2 * HOUR_S, HOUR_S)
+    assert shares(schedule := poll()) == [0.5, 0.2] and not schedule.is_whole
+
+
 def test_what_is_not_found_stays_as_it_was_and_only_a_default_that_stays_away_has_gone(utility, poll, clock):
     utility.add(1, percent(0.5), 0, HOUR_S)
     utility.default = percent(0.2)

@@ -12,7 +12,6 @@ from rigs.processes.pages import find, reading, text
 from rigs.processes.real_cluster import fairvolt, until
 
 from fairvolt.cluster.prepare import prepare
-from fairvolt.operator.signing import signer_for
 from fairvolt.operator.zones import Standing, _row, fleet_standing
 from fairvolt.web.control_room import ControlRoom
 from fairvolt.web.fleet import FleetDashboard
@@ -31,8 +30,8 @@ class Room:
         self.page = visit(self.dashboard.url)
 
     def served(self, port):
-        signer, token = signer_for(self.folder, self.folder.path / "tokens/ann")
-        dashboard = FleetDashboard(self.folder.plan(), port, ControlRoom(self.folder, token, signer))
+        room = ControlRoom(self.folder, None, self.folder.path / "tokens/ann")
+        dashboard = FleetDashboard(self.folder.plan(), port, room)
         dashboard.show(self.standing())
         return dashboard
 
@@ -64,6 +63,14 @@ def room(visit, tmp_path):
         )
         for each in rooms:
             each.close()
+
+
+def test_the_page_pauses_with_its_key_after_a_rotation(room):
+    page = (fleet := room()).page
+    find(page, "d3")
+    page.wait_for_selector("#pause:text-is('Pause z0')")
+    assert real_cluster.settled("rotate-keys", "--cluster", fleet.folder.path).returncode == 0
+    assert press_pause(page).startswith("z0: acknowledged")
 
 
 def test_a_transferred_device_is_paused_and_limited_with_its_present_zone(room):

@@ -28,8 +28,8 @@ def main(args: argparse.Namespace) -> int:
 
     folder, stop = cluster_folder(args), Stop()
     problem: str | None = None  # until the folder has been read once
-    signer, token = signer_for(folder, args.key, args.token) if args.key else (None, args.token)
-    with closing(FleetDashboard(folder.plan(), args.port, ControlRoom(folder, token, signer))) as dashboard:
+    token = signer_for(folder, args.key, args.token)[1] if args.key else args.token
+    with closing(FleetDashboard(folder.plan(), args.port, ControlRoom(folder, token, args.key))) as dashboard:
         print(f"Dashboard: {dashboard.url}  Ctrl-C ends it, and leaves the fleet running.", flush=True)
         while not stop.asked:
             try:

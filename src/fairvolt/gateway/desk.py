@@ -29,7 +29,6 @@ from fairvolt.wire.zones import Zone
 
 _MOST_THREADS = 1024  # each ends with its deadline, and none must wait for another
 _NAMED = ("cannot_limit", "unreached", "not_stored", "held_lower")
-_LOGS = ".jsonl", ".log"
 _LOOK_S, _CHECK_S, _MESH_CHECK_S = 0.02, 10.0, 60.0
 _TIMEOUT_S, _MESH_TIMEOUT_S = 10.0, 120.0  # through one box, a zone of 300 takes up to 74 s to confirm
 
@@ -284,9 +283,7 @@ class Desk:
         return {name: _listing_in(view, client.has_agents, began_s) for name, view in views.items()}
 
     def _follow_files(self) -> None:
-        """A handover brings other hosts, an installation more boxes, and a rotation another key."""
-        files = [path for path in self._folder.path.iterdir() if path.suffix not in _LOGS and path.is_file()]
-        if (edition := {path: path.stat().st_mtime_ns for path in (*files, self._key)}) != self._edition:
+        if (edition := self._folder.edition_of_files(self._key)) != self._edition:
             signer, token = signer_for(self._folder, self._key)
             client = Client(self._folder, token, is_hurried=True)  # a master waits only seconds
             zones = self._folder.zones()

@@ -19,7 +19,7 @@ from py1815.control import (
     encode_analog_output_status,
     encode_binary_output_status,
 )
-from py1815.events import EventBuffers, EventClass
+from py1815.events import AnalogEvent, EventBuffers, EventClass
 from py1815.objects import AnalogPoint, AnalogQuality, AnalogVariation, BinaryPoint, encode_analog, encode_binary
 from py1815.session import Control, ParameterError
 
@@ -35,7 +35,7 @@ from fairvolt.wire.zones import Zone
 
 _CLASS_GROUP = 60
 _POINTS_PER_BLOCK = 100  # which fit any master's fragment
-_EVENTS_PER_ZONE, _LEAST_EVENTS = 16, 1000
+_EVENTS_PER_ZONE, _LEAST_EVENTS = 32, 1000  # room for two of each analog point
 _BEAT_S, _BACKLOG_S = 0.2, 1.0
 _STATUS = {
     Outcome.ACKNOWLEDGED: CommandStatus.SUCCESS,
@@ -88,13 +88,13 @@ class _Database:
 
     def __init__(self, numbers: Mapping[str, int], latest: Callable[[], Mapping[str, Reading]]) -> None:
         self.points = {group: {at: (zone, point) for at, zone, point in indexed(group, numbers)} for group in Group}
-        self.events = EventBuffers(
-            capacity=max(_EVENTS_PER_ZONE * len(numbers), _LEAST_EVENTS), analog_latest_only=True
-        )
+        self.events = EventBuffers(capacity=max(_EVENTS_PER_ZONE * len(numbers), _LEAST_EVENTS))
+        self._analog_events: dict[int, AnalogEvent] = {}  # the last of each point
         self._latest = latest
 
     def note_changes(self) -> None:
-        readings = self._latest()
+        """Only a point's latest analog event is kept. The library's own way to do that scans them all for each."""
+        readings, superseded = self._latest(), []
         for group in (Group.BINARY_INPUT, Group.ANALOG_INPUT):
             for index, (zone, point) in self.points[group].items():
                 value, at_ms = _Value.of(group, point, readings[zone]), round(1000 * readings[zone].unix_s)
@@ -103,7 +103,11 @@ class _Database:
                     self.events.record_binary(index, state, event_class=EventClass.CLASS_1, timestamp_ms=at_ms)
                 else:
                     when = {"deadband": point.deadband, "timestamp_ms": at_ms}
-                    self.events.record_analog(index, AnalogPoint(*value), event_class=EventClass.CLASS_2, **when)
+                    analog = AnalogPoint(*value)
+                    if event := self.events.record_analog(index, analog, event_class=EventClass.CLASS_2, **when):
+                        superseded.append(self._analog_events.get(index))
+                        self._analog_events[index] = event
+        self.events.drop(filter(None, superseded))
 
     def read(self, headers: Sequence[ObjectHeader]) -> bytes:
         return b"".join(self.read_blocks(headers))

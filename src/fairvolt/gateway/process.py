@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
 from dataclasses import replace
 from importlib.util import find_spec
@@ -22,7 +23,7 @@ _PACKAGES = {"dnp3": "py1815", "mqtt": "paho", "ieee2030_5": "py20305"}  # by ta
 
 class _Link(Protocol):
     def publish(self) -> None:
-        """After each poll. It must not wait."""
+        """After each poll, and during a slow one. It must not wait."""
 
     def close(self) -> None: ...
 
@@ -76,12 +77,19 @@ def serve(settings: Settings, is_stopped: Callable[[], bool]) -> None:
 
             _check_programs(followed := _with_parts(settings.ieee2030_5, zones), zones, desk)
             links.append(held.enter_context(closing(Client(followed, readings, desk))))
-        while not is_stopped():
-            due_s = time.monotonic() + settings.poll_s
-            readings.poll()
-            if desk:
-                desk.check([*zones], [name for name, each in readings.latest().items() if each.quality != Quality.GOOD])
+        poller = held.enter_context(ThreadPoolExecutor(1, "poll"))
+
+        def publish() -> None:
             for link in links:
                 link.publish()
+
+        while not is_stopped():
+            due_s, poll = time.monotonic() + settings.poll_s, poller.submit(readings.poll)
+            while not wait([poll], settings.poll_s).done:
+                publish()  # so that figures which have grown old meanwhile do not stand as good
+            poll.result()
+            if desk:
+                desk.check([*zones], [name for name, each in readings.latest().items() if each.quality != Quality.GOOD])
+            publish()
             while time.monotonic() < due_s and not is_stopped():
                 time.sleep(TICK_S)

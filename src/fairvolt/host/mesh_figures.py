@@ -17,6 +17,7 @@ _SUMS = {
     "roofs": 1,
     "limit_depths": 10_000,
     "vouchers": 1,  # each box that `is_well` adds its own, which no relay can make up
+    "switched": 1,
 }
 _PEAKS = {"voltage_max_pu": 10_000, "voltage_min_pu": -10_000, "spell_seconds": 1, "recent_spell_seconds": 1}
 _OF_NO_READING = "voltage_max_pu", "voltage_min_pu"  # where 0 is no default

@@ -60,6 +60,7 @@ OF_ZONES = {
     "deaf": "Those whose box hears none of its neighbors, or has lost its radio.",
     "paused": "Those that are paused, or have opted out.",
     "opted_out": "Those of them that have opted out.",
+    "switched": "All of its devices, while a switch on its map is out of its normal state.",
     "voltage_min_pu": "The lowest reading.",
     "voltage_max_pu": "The highest reading.",
     "out_of_band": "Devices that read further out of band than their meters may err.",

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
 import numpy as np
@@ -31,6 +31,7 @@ class _Look(NamedTuple):
     is_present: Array
     is_deaf: bool = False
     withheld: Mapping[str, float] = {}
+    switched: Set[int] = frozenset()  # the zones that know of a switch which is out of its normal state
 
     def with_zones(self, present: Array) -> "_Look":
         numbers = np.union1d(self.numbers, present)
@@ -44,6 +45,7 @@ class _Look(NamedTuple):
         if not self.is_present[at]:
             return {key: own[key] for key in _TOTALS}
         own |= {"deaf": own["devices"] * self.is_deaf, **self.withheld, "airtime": self.airtime.item(at)}
+        own["switched"] = own["devices"] * (self.numbers.item(at) in self.switched)
         return {key: value for key, value in own.items() if not math.isnan(value)}
 
 
@@ -103,7 +105,9 @@ class ZoneWatch:
         if (kw := self.withheld_kw) is not None:
             total_kwh = last.withheld.get("withheld_kwh_total", 0) + kw * passed_s / 3600
             withheld = {"withheld_kw": kw, "withheld_kwh_total": total_kwh}
-        self._look = _Look(last.numbers, figures, airtime, last.is_present, self.is_deaf, withheld)
+        moved, firsts = self._node.core.following.moved, self._firsts
+        switched = {zone for zone, device in firsts.items() if moved(device)}
+        self._look = _Look(last.numbers, figures, airtime, last.is_present, self.is_deaf, withheld, switched)
         self._renewed_s = time.monotonic()
         self._log_spells(self._look)
 
@@ -137,5 +141,7 @@ class ZoneWatch:
 
     def _follow_zones(self) -> None:
         zones = self._fleet.settings["zone"].copy()
-        self._look = self._look.with_zones(np.unique(zones))
+        present, rows = np.unique(zones, return_index=True)
+        self._firsts = dict(zip(present.tolist(), self._ids[rows].tolist(), strict=True))  # a device of each zone
+        self._look = self._look.with_zones(present)
         self._places = self._look.numbers.searchsorted(zones)

@@ -3,7 +3,7 @@
 import http.client
 import json
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http import HTTPStatus
@@ -69,14 +69,22 @@ def fleet_standing(
             answer = {zone: {"devices": count} for zone, count in prepared[number].items()}
         for zone, figures in answer.items():
             parts[names.get(zone, zone)].append(figures)
-    is_placed = all(prepared[at] for at, answer in zip(serving, answers, strict=True) if isinstance(answer, str))
+    unheard = [prepared[at] for at, answer in zip(serving, answers, strict=True) if isinstance(answer, str)]
     if outdated := why_outdated(plan, access.runs_on) or why_list_is_outdated(folder, access, heard):
         silent.append(outdated)
-    knows_all = is_placed and not outdated  # or else any zone may have devices that nobody has counted
+    knows_all = all(unheard) and not outdated  # or else any zone may have devices that nobody has counted
     silent += [f"{zone}: new figures are overdue from some of its boxes" for zone in sorted(overdue)]
-    rows = (_row(zone, parts[zone], knows_all and zone not in overdue) for zone in sorted(parts))
+    unsure = overdue | _may_have_guests_of(set().union(*unheard), parts)
+    rows = (_row(zone, parts[zone], knows_all and zone not in unsure) for zone in sorted(parts))
     zones = [row for row in rows if row["devices"]]
     return Standing(zones, _row("", [figures for own in parts.values() for figures in own], not silent), silent, age_s)
+
+
+def _may_have_guests_of(unheard: set[str], parts: Mapping[str, list[Figures]]) -> set[str]:
+    """The zones into which a switching may have moved silent devices of those."""
+    switched = {zone for zone, own in parts.items() if any(part.get("switched") for part in own)}
+    unswitched = {zone for zone in unheard - switched if any(part.get("measured") for part in parts[zone])}
+    return switched if unheard - unswitched else set()
 
 
 def _names_by_number(folder: ClusterFolder) -> dict[str, str]:

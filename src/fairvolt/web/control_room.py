@@ -18,11 +18,10 @@ from fairvolt.operator.log import Json
 from fairvolt.operator.order_commands import answer_lines, describe_terms, zone_names
 from fairvolt.operator.order_list import IN_FORCE, list_orders
 from fairvolt.operator.ordering import give_by_hand
-from fairvolt.operator.signing import byline_fields, require_scope
+from fairvolt.operator.signing import byline_fields, require_scope, signer_for
 from fairvolt.scenario.order_events import order_id
 from fairvolt.web.watched import Watched
 from fairvolt.wire.folder import ClusterFolder
-from fairvolt.wire.installed import read_installed
 from fairvolt.wire.zones import Zone
 
 _MOST_FOUND, _MOST_WATCHED = 8, 32
@@ -30,9 +29,11 @@ _GIVING_S, _LISTING_S = 30.0, 4.0
 
 
 class ControlRoom:
-    def __init__(self, folder: ClusterFolder, token: Path | None, signer: Signer | None) -> None:
-        """Without a `signer` it only shows."""
-        self.signer, self._folder, self._token = signer, folder, token
+    def __init__(self, folder: ClusterFolder, token: Path | None, key: Path | None) -> None:
+        """Without a `key` it only shows."""
+        self.signer: Signer | None
+        self.signer, self._token = signer_for(folder, key, token) if key else (None, token)
+        self._folder, self._key = folder, key
         self._orders, self._devices = Watched(self._list_orders), dict[str, Watched]()
         self._lock = threading.Lock()
         self._read: tuple[object, Client, dict[str, Zone]] | None = None
@@ -55,7 +56,7 @@ class ControlRoom:
     def rights(self) -> Json | None:
         if not self.signer:
             return None
-        scope, zones = self.signer.scope, self._connected()[1]
+        zones, scope = self._connected()[1], self.signer.scope
         named = [name for name, zone in zones.items() if scope.reaches(zone.number)] if scope.zones else None
         return {
             "name": self.signer.name,
@@ -89,8 +90,9 @@ class ControlRoom:
 
     def _connected(self) -> tuple[Client, dict[str, Zone]]:
         with self._lock:
-            edition = self._folder.placement_written_ns(), read_installed(self._folder.path)
+            edition = self._folder.edition_of_files(self._key, self._token)
             if not self._read or self._read[0] != edition:
+                self.signer = signer_for(self._folder, self._key)[0] if self._key else None
                 self._read = edition, Client(self._folder, self._token), self._folder.zones()
             return self._read[1:]
 

@@ -196,11 +196,13 @@ class ClusterFolder:
             for name, (number, ids, hosts) in zones.items()
         }
 
+    def edition_of_files(self, *keys: Path | None) -> dict[Path, int]:
+        """A handover brings other hosts, an installation more boxes, and a rotation other keys. Each changes this."""
+        files = (path for path in self.path.iterdir() if path.suffix not in (".jsonl", ".log") and path.is_file())
+        return {path: _written_ns(path) for path in (*files, *filter(None, keys))}
+
     def placement_written_ns(self) -> int:
-        try:
-            return self.placement_path.stat().st_mtime_ns
-        except OSError:
-            return 0
+        return _written_ns(self.placement_path)
 
     def scenario_digests(self) -> dict[str, str]:
         """By file name. What an editor may change unasked makes no difference."""
@@ -378,3 +380,10 @@ def key_in(path: Path) -> bytes:
     if len(key) != size_bytes:
         raise InputError(f"{path}: must hold {2 * size_bytes} hexadecimal digits")
     return key
+
+
+def _written_ns(path: Path) -> int:
+    try:
+        return path.stat().st_mtime_ns
+    except OSError:
+        return 0

@@ -33,6 +33,7 @@ class Utility:
     def __init__(self, lead_s):
         self.lead_s, self.is_down, self.default = lead_s, False, ""
         self.controls, self.responses, self.readings = {}, {}, []
+        self.program_lists = ["/derp"]
         self.origin = ""  # before the links to a program's resources and for responses
         self.unfound, self.refusals = set(), {}  # paths, and the HTTP status for each control's responses
         self.after_page = self.on_response = lambda *_: None
@@ -57,8 +58,12 @@ class Utility:
                 rest = '<sFDI>1</sFDI><changedTime>0</changedTime><FunctionSetAssignmentsListLink href="/fsa"/>'
                 return listed("EndDevice", [f"<EndDevice><lFDI>{lfdi}</lFDI>{rest}</EndDevice>"])
             case ["fsa"]:
-                body = '<DERProgramListLink href="/derp"/><mRID>F0</mRID>'
-                return listed("FunctionSetAssignments", [f"<FunctionSetAssignments>{body}</FunctionSetAssignments>"])
+                lists = enumerate(self.program_lists)
+                bodies = (f'<DERProgramListLink href="{path}"/><mRID>F{number}</mRID>' for number, path in lists)
+                each = "<FunctionSetAssignments>{}</FunctionSetAssignments>"
+                return listed("FunctionSetAssignments", [*map(each.format, bodies)])
+            case ["empty"]:
+                return listed("DERProgram", [])
             case ["derp"]:
                 return listed("DERProgram", [self._program(*each) for each in enumerate(PROGRAMS)])
             case ["derp", "export", "dderc"] if self.default:

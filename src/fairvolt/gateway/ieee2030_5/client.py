@@ -4,7 +4,7 @@ import asyncio
 import math
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -39,6 +39,7 @@ class Client:
         }
         self._desk, self._accounts = desk, Accounts()
         self._pools = defaultdict[Hashable, ThreadPoolExecutor](partial(ThreadPoolExecutor, _ZONES_AT_ONCE))  # by cell
+        self._turns = Counter[Hashable]()  # that each of those has, running or waiting
         self._senders: dict[str, asyncio.Task[None]] = {}  # by mRID
         self._sending, self._has_polled = asyncio.Semaphore(_RESPONSES_AT_ONCE), asyncio.Event()
         self._problems: dict[Hashable, str] = {}  # by job
@@ -110,10 +111,18 @@ class Client:
     async def _follow(self, zone: str, steering: Steering) -> None:
         async def turn() -> None:
             while self._desk and steering.is_due(self._latest[zone]) and not self._closed.is_set():
-                await asyncio.wrap_future(self._pools[self._desk.cell_of(zone)].submit(steering.take_turn))
+                self._turns[cell := self._desk.cell_of(zone)] += 1
+                try:
+                    do_others_wait = partial(self._has_a_queue, cell)
+                    await asyncio.wrap_future(self._pools[cell].submit(steering.take_turn, do_others_wait))
+                finally:
+                    self._turns[cell] -= 1
 
         while not self._closed.is_set():
             await asyncio.sleep(_TURN_S if await self._attempt("follow", turn, zone=zone) else self._retry_s)
+
+    def _has_a_queue(self, cell: Hashable) -> bool:
+        return self._turns[cell] > _ZONES_AT_ONCE
 
     async def _respond(self) -> None:
         agreements = {zone: agreement for zone, each in self._steerings.items() if (agreement := each.agreement)}

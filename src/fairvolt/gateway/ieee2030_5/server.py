@@ -56,6 +56,7 @@ class Server:
         self._lead_s = 0.0  # of its clock
         self._controls: dict[str, Any] = {}  # by mRID, as it has sent them
         self._lists: dict[bytes, list[Any]] = {}  # each program's controls, as last read
+        self._assignments: dict[bytes, list[Any]] = {}  # and each function set assignment's programs
         self._defaults: dict[bytes, Any] = {}
         self._missed_s: dict[bytes, float] = {}  # since when each program's default has not been found
         self._mirror_list = ""
@@ -70,11 +71,11 @@ class Server:
     async def schedule(self) -> Schedule:
         """A control that is left out counts as cancelled. So for what is not found, the last that was read stands."""
         asked_s, unfound = time.monotonic(), list[str]()
-        found = await self._assigned()
+        found, is_whole = await self._assigned()
         names = {name for program in found.values() for name in _names_of(program)}
         missing = [each.name for each in self._settings.program if each.name.casefold() not in names]
         self._warn("programs_missing", missing, on_server=sorted(names))
-        programs, is_whole = list[Program](), True
+        programs = list[Program]()
         for key, program in found.items():
             tables = [each for each in self._settings.program if each.name.casefold() in _names_of(program)]
             if tables:
@@ -132,8 +133,8 @@ class Server:
     async def close(self) -> None:
         await self._http.close()
 
-    async def _assigned(self) -> dict[bytes, Any]:
-        """This end device's programs, by mRID."""
+    async def _assigned(self) -> tuple[dict[bytes, Any], bool]:
+        """This end device's programs, by mRID, and whether none that it follows can be in a list that is not found."""
         resources = self._resources
         capability = await resources.get(self._settings.url.path or "/dcap", sep.DeviceCapability)
         self._mirror_list = capability.mirror_usage_point_list_link and capability.mirror_usage_point_list_link.href
@@ -142,14 +143,23 @@ class Server:
         _, devices = await resources.listed(capability.end_device_list_link, sep.EndDeviceList, "end_device")
         if not (device := next((each for each in devices if (each.l_fdi or b"").hex() == self.lfdi), None)):
             raise InputError(f"it lists no end device with the LFDI {self.lfdi}: have the utility register that")
-        found, rates_s = dict[bytes, Any](), [capability.poll_rate]
+        lists, rates_s, unfound = dict[bytes, list[Any]](), [capability.poll_rate], dict[bytes, NotFound]()
         link = device.function_set_assignments_list_link
         for each in (await resources.listed(link, sep.FunctionSetAssignmentsList, "function_set_assignments"))[1]:
-            pages, programs = await resources.listed(each.derprogram_list_link, sep.DerprogramList, "derprogram")
-            found |= {program.m_rid.value: program for program in programs}
-            rates_s += [page.poll_rate for page in pages]
-        self.poll_s = min(rates_s)
-        return found
+            try:
+                pages, lists[each.m_rid.value] = await resources.listed(
+                    each.derprogram_list_link, sep.DerprogramList, "derprogram"
+                )
+                rates_s += [page.poll_rate for page in pages]
+            except NotFound as error:
+                unfound[each.m_rid.value] = error
+        if unfound and not lists:
+            raise unfound.popitem()[1]
+        self._warn("programs_not_found", [key.hex() for key in unfound])
+        names = {name for programs in lists.values() for program in programs for name in _names_of(program)}
+        is_whole = not unfound or all(each.name.casefold() in names for each in self._settings.program)
+        self.poll_s, self._assignments = min(rates_s), {key: self._assignments.get(key, []) for key in unfound} | lists
+        return {program.m_rid.value: program for own in self._assignments.values() for program in own}, is_whole
 
     async def _read_clock(self, href: str) -> None:
         """It tells whole seconds, at some moment before its answer. Only what that rules out is corrected."""

@@ -20,7 +20,7 @@ class Steering:
         self._follower = Follower(zone)
         self.agreement: Agreement | None = None
         self._doubted: Schedule | None = None
-        self._in_a_row = 0
+        self._in_a_row, self._seen = 0, tuple[bool, float | None]((False, None))
         self._due_s, self._grounds = 0.0, tuple[Hashable, ...]()
 
     @property
@@ -30,16 +30,19 @@ class Steering:
     def is_due(self, reading: Reading) -> bool:
         """Its figures show, at no cost, that somebody has changed the limit or that the zone has come back."""
         schedule, seen = self._schedule(), (reading.quality == Quality.UNREAD, reading.figures["limit"])
+        if self._desk.is_through_a_box:  # where a look takes airtime, and figures often come late or in part
+            seen = self._seen = seen if reading.quality == Quality.GOOD else self._seen
         wanted = schedule.wanted(self._zone, time.time() + schedule.lead_s)
-        grounds = wanted, schedule.is_whole, round(schedule.lead_s), self._desk.is_through_a_box or seen
+        grounds = wanted, schedule.is_whole, round(schedule.lead_s), seen
         if grounds != self._grounds or self._doubted not in (None, schedule):
             self._due_s, self._grounds = 0.0, grounds
         return time.monotonic() >= self._due_s
 
-    def take_turn(self) -> None:
+    def take_turn(self, do_others_wait: Callable[[], bool] = bool) -> None:
+        """It ends after one order if other zones wait, since theirs may be due sooner than its next."""
         wait_s, self._doubted = self._retry_s, None
         try:
-            wait_s = self._turn()
+            wait_s = self._turn(do_others_wait)
         finally:
             self._due_s = time.monotonic() + wait_s
 
@@ -47,7 +50,7 @@ class Steering:
     def _retry_s(self) -> float:
         return _MESH_RETRY_S if self._desk.is_through_a_box else _RETRY_S
 
-    def _turn(self) -> float:
+    def _turn(self, do_others_wait: Callable[[], bool]) -> float:
         """Returns how long the next may wait."""
         listing = self._desk.look(self._zone)
         looked_s, schedule = time.monotonic(), self._schedule()
@@ -66,7 +69,8 @@ class Steering:
             if not is_acknowledged:
                 return self._retry_s
             latest, now_s = self._schedule(), time.time() + schedule.lead_s
-            if time.monotonic() > looked_s + _BATCH_S or latest.wanted(self._zone, now_s) != turn.agreement.wanted:
+            is_over = time.monotonic() > looked_s + _BATCH_S or do_others_wait()
+            if is_over or latest.wanted(self._zone, now_s) != turn.agreement.wanted:
                 break
         self._in_a_row = (self._in_a_row + 1) * bool(turn.orders)
         if turn.orders:
