@@ -1,28 +1,57 @@
-"""`install` tells a box which switches have moved, since those say whose orders bind it."""
+"""A box that no radio reaches learns from the office which switches have moved, and whose orders then bind it."""
 
+import pytest
 from rigs.grids.switched_grids import two_feeders
 from rigs.processes import box_mesh
 from rigs.processes.box_mesh import BoxMesh
 from rigs.waiting import until
 
-PATIENT = "--timeout", 120
+WORLD = two_feeders(poll_s=0.3, step_pu=0.0004)
+TRANSFER = ("switch", "tie", "close"), ("switch", "S1", "open")
+PAUSE = "pause", "--zone", WORLD.zones[1], "--id", "crew"
 
 
-def test_a_box_with_no_neighbor_yet_obeys_the_pause_of_the_feeder_that_it_was_switched_onto(tmp_path, monkeypatch):
-    world = two_feeders(poll_s=0.3, step_pu=0.0004)
-    monkeypatch.setattr(box_mesh, "road", lambda *_: world)
+@pytest.fixture
+def mesh(tmp_path, monkeypatch):
+    monkeypatch.setattr(box_mesh, "road", lambda *_: WORLD)
     with BoxMesh(tmp_path, boxes=6, channel="none", reachable=range(6)) as mesh:
+        yield mesh
 
-        def ask(*words):
-            code, text = mesh.says(*words, *PATIENT, folder=mesh.theirs.path)
-            assert code == 0, text
 
-        mesh.switch_on(0, 4)
-        ask("install", "d0", "d4")
-        ask("switch", "tie", "close")
-        ask("switch", "S1", "open")
-        ask("pause", "--zone", world.zones[1], "--id", "crew")
-        mesh.switch_on(2)
-        ask("install", "d2")
-        state = until(lambda: (own := mesh.truth().get("d2", {})).get("state") == "enrolled" and own)
-        assert state["moved_switches"] == ["S1", "tie"] and [each["order"] for each in state["orders"]] == ["pause"]
+def ask(mesh, *commands):
+    for words in commands:
+        code, text = mesh.says(*words, "--timeout", 120, folder=mesh.theirs.path)
+        assert code == 0, text
+
+
+def install(mesh, *rows):
+    mesh.switch_on(*rows)
+    ask(mesh, ("install", *(f"d{row}" for row in rows)))
+
+
+def assert_paused(mesh, name):
+    state = until(lambda: (own := mesh.truth().get(name, {})).get("state") == "enrolled" and own)
+    assert state["moved_switches"] == ["S1", "tie"] and [each["order"] for each in state["orders"]] == ["pause"]
+
+
+@pytest.mark.parametrize(
+    ("earlier", "new"), [((0, 4), 2), ((4,), 2), ((2,), 4)], ids=["moved", "first of its zone", "only a guest has it"]
+)
+def test_a_box_with_no_neighbor_yet_obeys_the_pause_of_the_feeder_that_it_is_on(mesh, earlier, new):
+    install(mesh, *earlier)
+    ask(mesh, *TRANSFER, PAUSE)
+    install(mesh, new)
+    assert_paused(mesh, f"d{new}")
+
+
+def test_so_does_one_that_is_switched_onto_a_paused_feeder(mesh):
+    install(mesh, 2, 4)
+    ask(mesh, PAUSE, *TRANSFER)
+    assert_paused(mesh, "d2")
+
+
+def test_a_switching_names_a_silent_box_that_nobody_can_tell(mesh):
+    install(mesh, 0, 2, 4, 5)
+    mesh.switch_off(2)
+    code, text = mesh.says(*TRANSFER[0], "--timeout", 120, folder=mesh.theirs.path)
+    assert code == 3 and "acknowledged" in text and "d2 is silent" in text

@@ -74,6 +74,7 @@ def _answer_held(node: Node, passed_on: Sequence[Fact], teller: int | None) -> d
         "held": [held[key].encode().hex() for key in usual if key in held],
         "saved": all(facts.is_saved(device, fact) for fact in due if fact.key in held),
         "zone": wires.zone_of(wires.moved(held), device),
+        "zones": wires.all_zones.tolist(),
     }
 
 
@@ -131,9 +132,18 @@ def answer_switch(
             "running": bool(node.running[row]),
             "saved": host not in unsynced and facts.is_saved(device, fact),
         }
+        | _as_guest(node, device)
         for device in concerned
     ]
     about: dict[str, Any] = {"version": fact.version, "zones": fact.zones, "overruled": latest.value[-1:] != fact.value}
     about |= {"subject": fact.subject} if facts.vouched else {}  # so that a caller can sign it
     about |= {"stored": fact.encode().hex()} if stores and request.closed is not None else {}
     return {"status": "heard", **about, "devices": devices}
+
+
+def _as_guest(node: Node, device: int) -> dict[str, Any]:
+    """Of a box that the states which it holds put in another zone. A host has all zones' orders in its store."""
+    if node.keeping.stores or not (wires := node.following.map_of(device)):
+        return {}
+    zone = wires.zone_of(wires.moved(node.facts.held_by(device)), device)
+    return {} if zone == node.following.commissioned.settings["zone"][node.row(device)] else {"guest_of": zone}

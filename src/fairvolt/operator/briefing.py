@@ -6,11 +6,11 @@ from collections.abc import Collection, Mapping
 from contextlib import suppress
 
 from fairvolt.control.facts.fact import Fact, decoded
-from fairvolt.control.orders.bounds import why_out_of_range
-from fairvolt.control.orders.order import is_swept, order_in
+from fairvolt.control.orders.order import order_in
 from fairvolt.host.api_server import BODY_LIMIT_BYTES
 from fairvolt.keys.machine import Machine
 from fairvolt.operator.counting import MACHINE
+from fairvolt.operator.guest_orders import to_pass_on
 from fairvolt.operator.keeping_keys import KeyKeeper
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import in_parts
@@ -39,13 +39,17 @@ class Briefing:
         zones = {zone.number: zone for zone in self._folder.zones().values()} if self._keys[0] else {}
         for home in zones.values():
             if own := {keeper.machines[at] for at in home.hosts}.intersection(boxes):
-                places = self._places(home, own)
-                answers = self._hand_switches(places, own, new)
-                whys |= self._hand_orders(home, places, own, new)
+                replies = keeper.ask_switches([*own], {"held": []})
+                # A box of any zone on their map may alone hold a switch's state, or an order that it got as a guest.
+                mapped = {number for reply in replies.values() for number in reply.get("zones", ()) if number in zones}
+                others = {box for number in mapped for box in self._places(zones[number], ())} - own
+                replies |= keeper.ask_switches([*others], {"held": []})
+                answers = self._hand_switches(replies, own, new)
+                whys |= self._hand_orders(home, self._with_guests(home, replies, own), own, new)
                 for box, answer in answers.items():
                     whys[box] = whys[box] or answer.get("reason", "")
                     if (fed_by := zones.get(answer.get("zone", -1), home)) != home:
-                        theirs = self._places(fed_by, own) | {box: places[box]}
+                        theirs = self._with_guests(fed_by, replies, ()) | {box: keeper.machines.index(box)}
                         whys[box] = self._hand_orders(fed_by, theirs, [box], {*new, box})[box] or whys[box]
         return {box: whys.get(box, "") if box in told else _UNSAVED.format("the revocations") for box in boxes}
 
@@ -53,16 +57,17 @@ class Briefing:
         keeper = self._keeper
         return {box: at for at in zone.hosts if (box := keeper.machines[at]) in own or not keeper.is_revoked(box)}
 
+    def _with_guests(self, zone: Zone, replies: Mapping[Machine, Json], own: Collection[Machine]) -> dict[Machine, int]:
+        guests = (box for box, reply in replies.items() if reply.get("zone") == zone.number)
+        return {box: self._keeper.machines.index(box) for box in guests} | self._places(zone, own)
+
     def _hand_switches(
-        self, places: Collection[Machine], boxes: Collection[Machine], new: Collection[Machine]
+        self, replies: Mapping[Machine, Json], boxes: Collection[Machine], new: Collection[Machine]
     ) -> dict[Machine, Json]:
         """For each, the `zone` that those states put it in, and a `reason` if it may lack one.
 
         A box of 0.4.0 refuses the question. It can only tell its states by radio.
         """
-        replies = self._keeper.ask_switches([*boxes], {"held": []})
-        if any("zone" in reply for reply in replies.values()):  # or they have no switches
-            replies |= self._keeper.ask_switches([box for box in places if box not in boxes], {"held": []})
         held = sorted((fact, box.number) for box, reply in replies.items() for fact in _facts_in(reply))
         posts = {fact.key: {"held": [fact.encode().hex()], "teller": teller} for fact, teller in held}.values()
         silent = [box for box, reply in replies.items() if reply["status"] == "retry" and box not in new]
@@ -88,7 +93,7 @@ class Briefing:
         silent = {box for box in places if replies[box]["status"] == "retry"}
         keepers = {*places}.difference(new) - silent if self._without_silent else {*places}.difference(new) | silent
         why_partial = view_of(keepers).why_partial
-        held = {fact for fact in view_of(places).held.values() if _may_be_posted(fact)}
+        held = to_pass_on(view_of(places))
         why = why_partial and _PARTIAL.format(why_partial)
         return {box: self._why_unsaved(box, zone, held, replies[box]) or why for box in boxes}
 
@@ -96,8 +101,7 @@ class Briefing:
         if reply["status"] != "heard":
             return str(reply.get("reason", "no answer"))
         self._handed[box] |= {fact for fact in held if fact.encode().hex() not in reply["signed"]}
-        current = {fact.key: fact for fact in held}
-        due = [fact for fact in sorted(self._handed[box] & held) if not is_swept(current, fact)]
+        due = sorted(self._handed[box] & held)
         texts, why = [fact.encode().hex() for fact in due], ""
         # A box judges a limit's shift by those that it holds. One of 0.4.0 knows neither shifts nor that field.
         message = {"zone": zone.number}
@@ -116,11 +120,6 @@ def _facts_in(reply: Json) -> list[Fact]:
     with suppress(TypeError, ValueError):
         return [fact for text in reply.get("held", ()) for fact in decoded(bytes.fromhex(text))]
     return []
-
-
-def _may_be_posted(fact: Fact) -> bool:
-    """An earlier release stored orders that no machine takes any more."""
-    return not ((order := order_in(fact)) and why_out_of_range(order))
 
 
 def _placed(reply: Json, at: int) -> Json:

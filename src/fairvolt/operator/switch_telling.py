@@ -17,8 +17,10 @@ class SwitchTelling:
     def __init__(self, switch: str, state: str, via: str | None, zones: Iterable[Zone], token: Secret) -> None:
         self._token = token
         self._state, self._zone_hosts = state, {zone.number: zone.hosts for zone in zones}
+        self.heard: set[str] = set()  # the running controllers of the last round
         self._own_hosts, self.votes = self._hosts_of(self._zone_hosts), StoreVotes()
         self.message: Json = {"switch": switch} | ({} if via is None else {"device": via})
+        self.guests: dict[str, Json] = {}  # the state of each box that is now on another zone's wires
         self.answer: Json = {"status": "retry", "reason": "no controller that answers knows of that switch"}
 
     @property
@@ -37,6 +39,8 @@ class SwitchTelling:
             self.answer = {"status": "refused", "reason": "controllers have later news that says otherwise"}
         elif self.is_drafted:
             states = [state for reply in concerned for state in reply["devices"]]
+            self.guests = {state["device"]: state for state in states if "guest_of" in state}
+            self.heard = {state["device"] for state in states if state["running"]}
             self.votes.take(replies)
             if "stored" not in self.message:  # a host with none of its zones could not have told what was asked
                 self.votes.begin_again()
