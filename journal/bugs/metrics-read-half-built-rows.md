@@ -8,4 +8,4 @@
 
 **Fix.** The control loop counts them four times a second, and the page shows that count.
 
-**Test.** `tests/cluster/test_metrics_in_a_rebuild.py`.
+**Test.** `tests/cluster/test_api_beside_the_loop.py`.

@@ -128,7 +128,7 @@ class AgentProcess:
             )
             with listening(self._endpoint.address):
                 self._api = HostApi(
-                    self._endpoint.address, keyring, names, lambda name: None, pages, parsers, mesh.route
+                    self._endpoint.address, keyring, names, lambda name: None, pages, parsers, mesh.route, self._node
                 )
             mesh.server = self._api.server
             held.callback(self._api.close)

@@ -71,11 +71,12 @@ class HostApi:
         pages: Mapping[str, Callable[[], str]] | None = None,
         parsers: Mapping[str, Callable[[Json, int], Request]] | None = None,
         first_route: Route | None = None,
+        node: "HostedNode | None" = None,
     ) -> None:
         """`names` gives the ids of this host's devices, and `locate` the address of any other device's host.
 
         `locate` returns None only if there is surely no such device, and may raise `NotKnownYet`. `parsers` read the
-        POSTs to further paths.
+        POSTs to further paths. The `node` tells the zones of devices from the first request on.
         """
         self._names, self._locate, self._first_route = dict(names), locate, first_route
         self._parsers = {REQUESTS_PATH: parse_request, **(parsers or {})}
@@ -85,7 +86,7 @@ class HostApi:
         self._unbegun: dict[OrderRequest, _Shared] = {}
         self.admission = Admission()
         self._submitted: dict[Request, Future[Json]] = {}
-        self._node: HostedNode | None = None
+        self._node = node
         self.server = JsonServer(address, keys, self._route, pages, self._zone_of)
         self.port = self.server.port
 

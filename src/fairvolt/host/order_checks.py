@@ -9,7 +9,7 @@ from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.bounds import why_out_of_range
 from fairvolt.control.orders.byline import badge_on, parts_of
 from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, is_understood, limits_in, order_in, sweep_of
-from fairvolt.control.orders.superseding import MOST_AHEAD_S, most_shift_s
+from fairvolt.control.orders.superseding import MOST_AHEAD_S, most_shift_s, span_of
 
 ENDED = "the order with that id has ended; a new one needs a new id"
 TAKEN = "a different order has that id"
@@ -37,13 +37,17 @@ def why_too_far_ahead(given: Sequence[Fact], held: Sequence[Fact], now_s: float,
     for fact, order, earlier in _beside_namesakes(given, held):
         is_limit = order.kind == OrderKind.LIMIT
         may_cut_short = is_zones_clock and order.length_ticks and badge_on(fact)  # one that this machine has missed
-        if order.ended or order == earlier or not (is_limit or may_cut_short):
+        if order == earlier or not (is_limit or (may_cut_short and not order.ended)):
             continue
+        is_known = earlier and order.ended and span_of(order)[:4] == span_of(earlier)[:4]
+        if is_known and earlier and span_of(order).shown_ms <= span_of(earlier).shown_ms:
+            continue  # an end voids other limits by the time that it shows, so that is checked as a limit's date is
         # A new order must be dated after the sweep, even if the clock has gone back.
         swept_s = sweep_of(order.zone, {each.key: each for each in held}).before_s
-        if order.given_s > max(now_s, swept_s) + MOST_AHEAD_S + CLOCK_ERROR_S:
-            return f"the order is dated {order.given_s - now_s:,.0f} s ahead of this machine's clock"
-        if order.shift_s > 0 and order.shift_s > (most_s := most_shift_s(order, [*limits_in(held)])):
+        dated_s = max([order.given_s, *order.former_times[:1]])
+        if dated_s > max(now_s, swept_s) + MOST_AHEAD_S + CLOCK_ERROR_S:
+            return f"the order is dated {dated_s - now_s:,.0f} s ahead of this machine's clock"
+        if not is_known and order.shift_s > 0 and order.shift_s > (most_s := most_shift_s(order, [*limits_in(held)])):
             return f"the limit's `shift_s` must be at most {most_s:,}"
     return ""
 

@@ -6,8 +6,9 @@ journal/bugs/a-leap-cut-orders-short.md
 
 import math
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
+from itertools import pairwise
 from typing import TYPE_CHECKING, NamedTuple
 
 from fairvolt.control.facts.as_items import kept_in
@@ -20,6 +21,7 @@ if TYPE_CHECKING:  # it would load Numba into every operator's command
     from fairvolt.control.facts.keeping import HostStore
 
 LEAST_LEAP_S = 3.0  # a grid process makes good a smaller lag tick by tick
+_SLACK_TICKS = 10  # by which hosts may differ on one leap
 _DRIFT = 0.001  # between two machines' clocks, at most
 _SETTLING_STEPS = 10  # the first ticks that a host reads may have waited for it
 _MOST_LEAPS = 16  # of a zone, by one host
@@ -29,6 +31,17 @@ _LEAP = struct.Struct("<II")
 class Leap(NamedTuple):
     from_tick: int  # the last tick before the leap
     ticks: int
+
+
+class _Sighting(NamedTuple):
+    """A host that got no ticks for a while knows only that so many of those between two were leapt over."""
+
+    leap: Leap
+    by_tick: int
+
+    @property
+    def doubt_ticks(self) -> int:
+        return self.by_tick - sum(self.leap)
 
 
 class LeapWatch:
@@ -51,15 +64,15 @@ class Leaps:
     """The leaps of each zone. Each host states those that it has seen, for any host that restarts."""
 
     def __init__(self) -> None:
-        self._by_zone: dict[int, frozenset[Leap]] = {}
+        self._by_zone: dict[int, frozenset[_Sighting]] = {}
 
     def take(self, statements: Iterable[Statement], are_all: bool) -> set[int]:
         """Unless those `are_all` that stand, they add to the leaps that it has. Returns the zones with news."""
-        stated = {zone: frozenset[Leap]() for zone in self._by_zone} if are_all else {}
+        stated = {zone: frozenset[_Sighting]() for zone in self._by_zone} if are_all else {}
         for each in statements:
-            known = stated.get(each.subject, frozenset() if are_all else self.of(each.subject))
-            stated[each.subject] = known.union(_leaps_in(each.content))
-        changed = {zone for zone, leaps in stated.items() if leaps != self.of(zone)}
+            known = stated.get(each.subject, frozenset() if are_all else self._by_zone.get(each.subject, frozenset()))
+            stated[each.subject] = known.union(_sightings_in(each.content))
+        changed = {zone for zone, sightings in stated.items() if _placed(sightings) != self.of(zone)}
         self._by_zone |= stated
         return changed
 
@@ -76,7 +89,7 @@ class Leaps:
         }
 
     def of(self, zone: int) -> frozenset[Leap]:
-        return self._by_zone.get(zone, frozenset())
+        return _placed(self._by_zone.get(zone, frozenset()))
 
 
 def ticks_since(order: Order, leaps: frozenset[Leap]) -> int:
@@ -85,14 +98,36 @@ def ticks_since(order: Order, leaps: frozenset[Leap]) -> int:
     return _leapt_ticks(leaps, given_s * TICKS_PER_S) if leaps else 0
 
 
-def state_leap(store: "HostStore", zone: int, leap: Leap) -> None:
+def state_leap(store: "HostStore", zone: int, leap: Leap, by_tick: int = 0) -> None:
+    """If it may have come much later, a leap of no length follows, which tells by when."""
     earlier = _leaps_in(stated.content) if (stated := store.stated(FactKind.LEAPS, zone)) else []
-    content = b"".join(_LEAP.pack(*each) for each in [*earlier, leap][-_MOST_LEAPS:])
+    own = [leap, Leap(by_tick, 0)] if by_tick - sum(leap) > _SLACK_TICKS else [leap]
+    content = b"".join(_LEAP.pack(*each) for each in [*earlier, *own][-_MOST_LEAPS:])
     store.state(FactKind.LEAPS.value, zone, sum(leap), content)
 
 
 def _leaps_in(content: bytes) -> list[Leap]:
     return [Leap(*each) for each in _LEAP.iter_unpack(content[: len(content) - len(content) % _LEAP.size])]
+
+
+def _sightings_in(content: bytes) -> Iterator[_Sighting]:
+    for leap, after in pairwise([*_leaps_in(content), None]):
+        if leap and leap.ticks:
+            yield _Sighting(leap, after.from_tick if after and not after.ticks else sum(leap))
+
+
+@lru_cache(maxsize=4096)
+def _placed(sightings: frozenset[_Sighting]) -> frozenset[Leap]:
+    """A vague sighting adds only what surer ones do not explain. It goes as late as it can, to cut no order short."""
+    leaps = frozenset[Leap]()
+    for each in sorted(sightings, key=lambda each: (each.doubt_ticks, each)):
+        (from_tick, ticks), by_tick = each
+        if each.doubt_ticks:
+            within = frozenset(one for one in leaps if from_tick < sum(one) and one.from_tick < by_tick)
+            ticks -= _leapt_ticks(within, 0)
+        if not each.doubt_ticks or ticks > _SLACK_TICKS:
+            leaps |= {Leap(by_tick - ticks, ticks)}
+    return leaps
 
 
 @lru_cache(maxsize=1024)
