@@ -170,3 +170,24 @@ def test_an_account_has_what_control_adds_to_an_own_curve_or_spares_it():
     assert accounts["bought_kwh"][1] == pytest.approx(accounts["curtailed_kwh"][1], rel=0.01)
     lost_kwh = accounts["own_curve_kwh"][3] + accounts["curtailed_kwh"][3]
     assert lost_kwh < alone[3] / 10 and accounts["bought_kwh"][3] == pytest.approx(lost_kwh - alone[3], rel=0.001)
+
+
+@pytest.mark.parametrize(("own_curve", "rules"), [("none", set()), ("ieee1547", {"unfair"})])
+def test_a_move_that_own_curves_would_damp_is_no_shock(own_curve, rules):
+    """The sun lifts the far end by 0.014 pu in 10 s, or by about half of that beside the curves."""
+    world = replace(sunny(1.03, 40, {"x_ohm": 2.0}, own_curve=own_curve), solar=0.0)
+    world = with_events(world, [{"at_s": 15, "kind": "solar", "to": 1, "over_s": 10}])
+    assert broken(audit(world, ratio=steps((0, [-0.1, -0.2, -0.2, -0.2]))), "fairness") == rules
+
+
+@pytest.mark.parametrize(("without_pu", "is_needless"), [(1.049, True), (1.051, False)])
+def test_a_spill_is_needless_if_other_inverters_own_curves_would_hold_the_band(without_pu, is_needless):
+    def run(source_pu, roofs):
+        world = sunny(source_pu, 40, {"r_ohm": 1.0}, own_curve="ieee1547")
+        world = replace(world, links=np.array([(1, 3)], world.links.dtype))
+        return world, play(world, ratio=steps((0, [0, roofs, 0, roofs])), down=steps((0, [1, 0, 1, 0])))
+
+    source_pu = 1.02
+    for _ in range(4):
+        source_pu += without_pu - run(source_pu, -1)[1].v_pu[-1].max()
+    assert ("needless curtailment" in broken(judge(*run(source_pu, -1.5)), "harm")) == is_needless

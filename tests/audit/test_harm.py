@@ -16,7 +16,7 @@ def test_it_is_exercised_by_any_command():
 @pytest.mark.parametrize(("ratio", "rules"), [(-0.55, set()), (-0.65, {"pushed out of band"})])
 def test_a_bus_may_be_pushed_a_hundredth_out_of_band_and_the_start_is_no_shock(ratio, rules):
     summary = audit(feeder(load(0, 2), duration_s=5), ratio=steps((0, ratio)))
-    assert (broken(summary, "harm"), summary["v_min_bus"]) == (rules, "b5")
+    assert (broken(summary, "harm"), summary["v_min_bus"]) == (rules | {"more time out of band"}, "b5")
     assert summary["v_min_pu"] == pytest.approx(0.9544 + 0.0244 * ratio, abs=2e-4)
 
 

@@ -6,9 +6,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from control.test_next_phase import INSIDE_KW, street
 from rigs.audits.regulated_line import regulated_line
 from rigs.audits.rolling_runs import RollingRun
 from rigs.audits.runs import audit, broken, first_breach, judge, play, state, steps
+from rigs.runs import zone_runs
 
 import fairvolt
 from fairvolt.audit.check import check
@@ -174,3 +176,12 @@ def test_a_record_that_rolled_before_there_was_a_baseline_goes_on_with_one(tmp_p
     assert summary["tap_operations"] > 10 and summary["no_control"]["tap_operations"] == 0
     assert summary["substation_kvarh"] == pytest.approx(summary["no_control"]["substation_kvarh"], rel=1e-3)
     assert "in the last 50 s only" in "".join(lines(summary))
+
+
+def test_a_battery_that_adds_over_a_tenth_to_the_time_out_of_band_does_harm(tmp_path):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    world = street(tmp_path, INSIDE_KW)
+    ours, alone = (zone_runs.play(world, 60, [], rule=rule).summary for rule in ("corridor", "none"))
+    added = ours["out_of_band_bus_s"] / alone["out_of_band_bus_s"] - 1
+    assert added < 0.25
+    assert (added > 0.1) == ("more time out of band" in broken(ours, "harm"))

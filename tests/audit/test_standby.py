@@ -80,4 +80,6 @@ def test_harm_by_a_curve_is_harm():
     misled = event(5, "sensor", devices=EVERY_DEVICE, fault="stuck", pu=1.05)
     world = feeder(ALL_DIE, misled, duration_s=20, x_ohm=1.5)
     summary = judge(world, record(world))
-    assert broken(summary, "harm") == {"pushed out of band"} and not broken(summary, "fallback")
+    assert broken(summary, "harm") == {"pushed out of band", "more time out of band"} and not broken(
+        summary, "fallback"
+    )

@@ -21,7 +21,7 @@ def judge_harm(s, ratios, eras, verdicts):
     shown = {"names": s.world.buses.index, "v_pu": s.bus_pu, "without": s.uncontrolled_pu}
     verdicts.forbid("harm", "no bus is put out of band", s, harmed, acts, **shown)
     judge_curtailment(s, ratios, eras, verdicts)
-    if s.world.has_own_curve.any():
+    if not s.switches.size:  # it has no run of its own in which taps move
         judge_time_out(s, verdicts)
     if s.world.is_imported:
         judge_overloads(s, verdicts)

@@ -11,7 +11,6 @@ from fairvolt.audit.harm.overloads import Overloads
 from fairvolt.audit.harm.recharge import Recharges
 from fairvolt.audit.harm.spills import Spills
 from fairvolt.audit.harm.time_out import TimeOut
-from fairvolt.audit.physics.no_control import NoControl, Unaided
 from fairvolt.audit.physics.plant import Plant
 from fairvolt.audit.results.tally import Breach, Tally, names
 from fairvolt.audit.stream.stretch import Stretch
@@ -27,7 +26,7 @@ class Harm:
         self.tally = tally = Tally()
         self._plant, self._spills, self._recharges = plant, Spills(plant, tally), Recharges(plant, tally, PUSHED_PU)
         self._most_spill = MostSpill(plant, tally)
-        self._beside_no_control = _BesideNoControl(plant, tally) if NoControl.is_needed(plant.scenario) else None
+        self._beside_no_control = _BesideNoControl(plant, tally)
 
     def feed(self, stretch: Stretch, last_shock: Array, last_weather_shock: Array, undone_job_kw: Array) -> None:
         """`undone_job_kw` is what each job would give besides, had control left its charge alone."""
@@ -37,8 +36,7 @@ class Harm:
         self._spills.feed(stretch)
         self._most_spill.feed(stretch)
         self._recharges.feed(stretch)
-        if stretch.unaided and self._beside_no_control:
-            self._beside_no_control.feed(stretch, stretch.unaided, last_shock, self._spills)
+        self._beside_no_control.feed(stretch, last_shock, self._spills, undone_job_kw)
 
     def _check_pushed(self, stretch: Stretch, last_shock: Array, undone_job_kw: Array) -> None:
         plant, voltages = self._plant, stretch.voltages
@@ -67,7 +65,7 @@ class Harm:
 
 
 class _BesideNoControl:
-    """The rules that need the audit's own run."""
+    """The rules that hold a run against no control over minutes."""
 
     lasting = ("_time_out", "_futile_spills", "_overloads")
 
@@ -75,9 +73,10 @@ class _BesideNoControl:
         self._time_out, self._futile_spills = TimeOut(plant, tally), FutileSpills(plant, tally)
         self._overloads = Overloads(plant.elements, tally)
 
-    def feed(self, stretch: Stretch, unaided: Unaided, last_shock: Array, spills: Spills) -> None:
-        if stretch.block.steppers.size or stretch.plant.has_own_curves:
-            self._time_out.feed(stretch, unaided, last_shock)
+    def feed(self, stretch: Stretch, last_shock: Array, spills: Spills, undone_job_kw: Array) -> None:
+        self._time_out.feed(stretch, last_shock, undone_job_kw)
+        if not (unaided := stretch.unaided):
+            return
         if stretch.block.steppers.size:
             self._futile_spills.feed(stretch, unaided, spills)
         if stretch.stress and unaided.stress:

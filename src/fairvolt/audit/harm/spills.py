@@ -8,7 +8,9 @@ import numpy as np
 
 from fairvolt.array_types import FloatTable
 from fairvolt.audit.groups.grouping import Groups, Partition
+from fairvolt.audit.harm.fitting_vars import with_vars_that_fit
 from fairvolt.audit.harm.waiting_taps import WaitingTaps
+from fairvolt.audit.physics.own_curves import once_curves_rest_pu
 from fairvolt.audit.physics.plant import WELL_INSIDE_PU, Plant, Point, Ratings
 from fairvolt.audit.results.tally import Breach, Tally
 from fairvolt.audit.stream.columns import Reals, Truths
@@ -139,11 +141,11 @@ class Spills:
                 continue
             point = stretch.point(at)
             point.kw[own], point.kvar[own] = kw[own], new_kvar[own]
-            v_pu = plant.voltages(point)
+            v_pu = plant.voltages(point := with_vars_that_fit(stretch, at, point, whole_group))
             sites, supply = plant.scenario.devices.bus, plant.territory.supply_of_bus
             reached = supply == supply[sites[rows[0]]]
             reached |= abs(v_pu - stretch.voltages.solved_pu[at]) >= _REACHED_PU
-            v_pu = self._taps.at_rest_pu(stretch, at, point, v_pu)
+            v_pu = self._at_rest_pu(stretch, at, point, v_pu)
             if (helped := self._helped(stretch, at, point, v_pu, rows) & reached).any():
                 spilled_kw = point.kw - block.p_kw[at]
                 if _for_other_branches_kw(plant, spilled_kw, helped) > SPILLED_SHARE * could_kw[rows].sum():
@@ -158,10 +160,13 @@ class Spills:
             if not (at_edge.any() and (solar & (kw > point.kw + 10 * plant.rounding_kw)).any()):
                 return True
             point = replace(point, kw=np.where(solar, kw, point.kw), kvar=np.where(solar, new_kvar, point.kvar))
-            v_pu = self._taps.at_rest_pu(stretch, at, point, plant.voltages(point))
+            v_pu = self._at_rest_pu(stretch, at, point, plant.voltages(point))
             if not self._helped(stretch, at, point, v_pu, rows)[at_edge].any():
                 return True
         return False
+
+    def _at_rest_pu(self, stretch: Stretch, at: int, point: Point, unmoved_pu: Array) -> Array:
+        return once_curves_rest_pu(stretch, at, point, self._taps.at_rest_pu(stretch, at, point, unmoved_pu))
 
     def _helped(self, stretch: Stretch, at: int, uncurtailed: Point, v_pu: Array, rows: Array) -> Array:
         """The buses that would be out of band without the curtailment, and are not held upstream for these rows."""
