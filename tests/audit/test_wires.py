@@ -141,10 +141,10 @@ def test_an_overload_is_timed_across_the_seam_of_a_record_that_rolls(street):
     assert counts[0] == counts[1] > 0
 
 
-@pytest.mark.parametrize(("kva", "is_needless"), [(40, True), (20, False)])
+@pytest.mark.parametrize(("kva", "is_needless"), [(40, True), (19, False)])
 def test_a_spill_is_needed_where_the_vars_fit_their_transformer_only_beside_it(street, kva, is_needless):
     """With all vars and no spill the street would be just in band."""
     world = street(kva, 35)
-    world = replace(world, source_pu=2.048 - play(world, ratio=steps((0, -1))).v_pu[-1].max())
-    summary = audit(world, ratio=steps((0, [-1.3, -1.3, -1])))
+    world = replace(world, source_pu=2.049 - play(world, ratio=steps((0, -1))).v_pu[-1].max())
+    summary = audit(world, ratio=steps((0, [-1.6, -1.6, -1])))
     assert ("needless curtailment" in broken(summary, "harm")) == is_needless

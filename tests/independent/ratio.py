@@ -62,7 +62,8 @@ class Ratios:
         headroom = np.where(kw >= 0, self.headroom_kw[sign], self.headroom_kw[-sign])
         reserve = (abs(kw) - headroom) / np.maximum(self.limit_kw - headroom, 1e-12)
         size = np.where(abs(kw) <= headroom, abs(kw) / np.maximum(headroom, 1e-12), np.minimum(1 + reserve, 2))
-        battery = np.where(self.held_by_charge(sign, now_kw), 2, np.copysign(size, kw))
+        arrives = (sign * s.cmd_kw + s.rounding_kw >= self.limit_kw) & (kw >= (1 - TOLERANCE) * self.limit_kw)
+        battery = np.where(self.held_by_charge(sign, now_kw) | arrives, 2, np.copysign(size, kw))
 
         share = (s.p_kw + sign * (coming_kw + s.rounding_kw)) / np.maximum(s.sun_kw, 1e-12)
         uncurtailed = np.minimum(s.sun_kw, np.sqrt(np.maximum(s.kva**2 - s.q_kvar**2, 0)))

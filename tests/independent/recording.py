@@ -206,9 +206,9 @@ class Stretch:
     def faulty_sensor(self):
         faulty = np.zeros(self.v_pu.shape, bool)
         for event in self.world.of_kind("sensor"):
-            gone_s = self.tick * TICK_S - event["at_s"] + 1e-6
-            lasts_s = TICK_S if event["fault"] == "spike" else event.get("down_s", np.inf)
-            faulty |= ((gone_s >= 0) & (gone_s < lasts_s))[:, None] & self.world.selected(event)[1]
+            lasts_s = TICK_S if event["fault"] == "spike" else event.get("down_s", 1e9)
+            is_on = (self.tick >= ticks(event["at_s"])) & (self.tick < ticks(event["at_s"] + lasts_s))
+            faulty |= is_on[:, None] & self.world.selected(event)[1]
         return faulty
 
 

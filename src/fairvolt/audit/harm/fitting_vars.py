@@ -27,7 +27,7 @@ def with_vars_that_fit(stretch: Stretch, at: int, unspilled: Point, rows: Array)
     if not len(full := np.flatnonzero(is_overloaded(unspilled) & ~is_overloaded(stretch.point(at)))):
         return unspilled
     buses, sites = plant.scenario.buses, plant.scenario.devices.bus[rows]
-    is_behind = np.array([buses_behind(buses, plant.territory.fed_by_elements, each)[sites] for each in full])
+    is_behind = np.array([buses_behind(buses, plant.territory.fed_by_elements, each)[sites] for each in full.tolist()])
 
     def at_shares(shares: Array) -> Point:
         kvar = unspilled.kvar.copy()
