@@ -6,7 +6,6 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from known_faults import assert_mended, still_broken
 from rigs.audits.rolling_runs import RollingRun, endless, two_towns
 from rigs.processes.changing_fleet import Hosts
 from rigs.processes.real_cluster import until
@@ -55,9 +54,7 @@ def restore(fleet):
     (fleet.path / "backup").rename(fleet.cluster)
 
 
-@pytest.mark.parametrize(
-    "gives_up", [False, pytest.param(True, marks=still_broken("it takes every host to tell how old the disks are"))]
-)
+@pytest.mark.parametrize("gives_up", [False, True])
 def test_an_undone_order_ends_in_the_record(tmp_path, gives_up):
     with Hosts(tmp_path, TOWN) as fleet:
         install_and_stop(fleet, {}, 0)
@@ -75,7 +72,7 @@ def test_an_undone_order_ends_in_the_record(tmp_path, gives_up):
         assert not fleet.paused()
         install_and_stop(fleet, {}, 30)
         fleet.assert_sound()
-    assert_mended(pause_is_ended(fleet), 1)
+    assert pause_is_ended(fleet)
 
 
 @pytest.mark.parametrize("duration_s", [TOWN.duration_s, math.inf])

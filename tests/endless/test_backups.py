@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 from contextlib import contextmanager
 from dataclasses import replace
 
@@ -156,8 +157,10 @@ def test_an_order_that_a_host_has_lost_stays_in_the_record():
         assert [line["order"] for line in missed(recorded, "F01", 0, reply | {"signed": [sweep]}, 100)] == ends
 
 
-def test_minutes_that_a_stopped_grid_process_had_no_time_for_reach_the_monthly_accounts(tmp_path):
-    for number in range(len(RollingRun(tmp_path, TOWN).run(20).runs)):
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_minutes_that_a_stopped_grid_process_had_no_time_for_reach_the_monthly_accounts(tmp_path, is_killed):
+    run = RollingRun(tmp_path, TOWN, unix_s=time.time() - 100 * is_killed).run(20)
+    for number in () if is_killed else range(len(run.runs)):
         note_running(tmp_path, number, False)
     sun_kwh = check(tmp_path, 1)["sun_kwh"]
     assert sun_kwh > 0

@@ -17,6 +17,9 @@ from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.undone_orders import note_leap
 from fairvolt.control.orders.leaps import Leap, LeapWatch, state_leap
 from fairvolt.record import layout
+from fairvolt.record.limits import note_limits
+from fairvolt.record.read import Record
+from fairvolt.record.write import start_record
 from fairvolt.scenario.events import with_events
 from fairvolt.wire.datagram import Kind
 
@@ -129,3 +132,12 @@ def test_the_record_is_told_for_how_long_the_pause_goes_on(tmp_path, monkeypatch
     note_leap(tmp_path, TABLES.zones, Leap(99, 400), 500)
     (line,) = map(json.loads, (tmp_path / layout.EVENTS).read_text().splitlines())
     assert (line["id"], line["at_s"], line["for_s"]) == ("cut short", 50, pytest.approx(25))
+
+
+def test_so_it_is_for_a_limit_that_was_given_by_hand(tmp_path):
+    start_record(tmp_path, TABLES, "full", mode="run").close()
+    limit = order(5, "limit", TABLES.zones[0], id="noon", held_by=["d0"], share=0.4, for_s=30)
+    note_limits(tmp_path, [limit])
+    note_leap(tmp_path, TABLES.zones, Leap(99, 400), 500, TABLES)
+    last = Record(tmp_path).scenario.events[-1]
+    assert (last.at_s, last.fields["share"], last.fields["for_s"]) == (50, 0.4, pytest.approx(25))

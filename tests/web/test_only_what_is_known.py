@@ -140,9 +140,10 @@ def test_an_order_by_hand_that_was_not_acknowledged_is_labelled():
 def test_the_terminal_counts_a_frozen_host_as_down(capsys):
     progress = Progress(replace(two_feeders(), duration_s=60), quiet=False)
     counts = dict.fromkeys(("ticks", "late_ticks", "commands", "late_commands"), 0)
-    progress.hear({"event": "progress", "grid": 0, "tick": 100, "silent_hosts": 1, **counts})
-    progress.show(3, 3)
-    assert "hosts up 2/3" in capsys.readouterr().err
+    progress.hear({"event": "progress", "grid": 0, "tick": 100, "silent": [0, 1], **counts})
+    progress.hear({"event": "progress", "grid": 1, "tick": 100, "silent": [1, 3], **counts})
+    progress.show(5, 5)
+    assert "hosts up 2/5" in capsys.readouterr().err
 
 
 def test_fairness_that_is_excused_says_why(uncontrolled):

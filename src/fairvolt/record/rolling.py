@@ -25,6 +25,7 @@ SHELF = "earlier-records"  # those of a cluster's earlier editions
 PERIOD_TICKS = 240 * TICKS_PER_S
 LEAD_IN_TICKS = 120 * TICKS_PER_S  # the longest that a promise looks back is 100 s: a shock, 30 s, and a minute
 GRACE_TICKS = 20 * TICKS_PER_S  # for answers and reports of silence, which are logged after their ticks
+MOST_BEHIND_S = 40  # a piece, and the time for which a slow disk may hold it up
 SHOWN_TICKS = 3600 * TICKS_PER_S
 
 _STEM = re.compile(r"(region\d+-)tick(\d+)-to(\d+)-at(\d+)")

@@ -3,6 +3,7 @@
 A period counts once its findings are written. If a process is killed then, the next one writes its month and accounts.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
@@ -49,9 +50,15 @@ def seal(
 
 
 def seal_stopped(record: Record, jobs: int | None) -> None:
-    """At SIGTERM a grid process has only seconds for its last minutes, and it may never be started again."""
-    stopped = record.info.get("stopped_grids", ())
-    if numbers := [number for number, grid in enumerate(record.info["region_grids"]) if grid in stopped]:
+    """At SIGTERM a grid process has only seconds for its last minutes, and at SIGKILL none. It may never come back."""
+
+    def has_stopped(grid: int, prefix: str) -> bool:
+        ends_s = [piece.unix_s_at(piece.end_tick) for piece in record.detail.get(prefix, ())]
+        is_silent = record.opened_unix_s - max(ends_s, default=math.inf) > rolling.MOST_BEHIND_S
+        return is_silent or grid in record.info.get("stopped_grids", ())
+
+    regions = enumerate(zip(record.info["region_grids"], record.prefixes(), strict=True))
+    if numbers := [number for number, region in regions if has_stopped(*region)]:
         # A read-only record still gets its verdict.
         with suppress(OSError, InputError, _Knocked), writing(record.folder):
             record.require_in_place()

@@ -25,8 +25,6 @@ from fairvolt.record.read import Record
 from fairvolt.units import TICKS_PER_S
 from fairvolt.workers import in_parallel, job_count
 
-_MOST_BEHIND_S = 40  # a piece, and the time for which a slow disk may hold it up
-
 
 @dataclass(frozen=True)
 class Scope:
@@ -122,8 +120,8 @@ def _note_end(own: RollingRegion, unix_s: int, gaps: Tally) -> None:
         is_early = not own.region.is_endless and own.end_tick < own.region.ticks
         is_early |= own.end_tick < record.info.get("reached_ticks", {}).get(str(grid), 0)
     else:
-        is_early = record.opened_unix_s - unix_s > _MOST_BEHIND_S
-    if is_early or not own.end_tick or record.last_tick / TICKS_PER_S - end_s > _MOST_BEHIND_S:
+        is_early = record.opened_unix_s - unix_s > rolling.MOST_BEHIND_S
+    if is_early or not own.end_tick or record.last_tick / TICKS_PER_S - end_s > rolling.MOST_BEHIND_S:
         gaps.add(
             Breach("ends early", end_s, f"the record of grid process {grid} ends at {end_s} s", group=f"grid {grid}")
         )

@@ -253,7 +253,7 @@ class GridProcess:
         self._keepers += former.difference(hosts, self._keepers)
         state.begin(part, self._site.backing, self._send_in_run, holders, given_up, recorded_ticks, former)
         self._held.callback(state.close)
-        self._saved_tick = state.found.tick if state.found and not given_up else None
+        self._saved_tick, self._gives_up = state.found.tick if state.found else None, bool(given_up)
         self._recollection, self._hearing = state.recollection, HearingLog(resumed=self._tick > 0)
         self._scout = self._held.enter_context(closing(Scout(folder, self._keyring, self._endpoint.generations, data)))
         self._recollection.await_new_hosts(self._scout.awaited())
@@ -498,9 +498,12 @@ class GridProcess:
             self._feed.put("restart", self._blocks[0][1].first_tick)
 
     def _note_age_of_disks(self) -> None:
-        """Once, when all of its hosts have told how far their disks have come."""
-        if self._saved_tick is not None and not self._recollection.silent:
-            held_tick = max(self._saved_tick, self._recollection.inverters.reached_tick)
+        """Once, when its hosts have told how far their disks have come. If some are given up, it takes most."""
+        hosts, reached_tick = self._recollection, self._recollection.inverters.reached_tick
+        # Those that are left may hold only copies, and so have seen no tick of this process.
+        have_told = not hosts.silent and (not self._gives_up or (hosts.has_heard_most and reached_tick > 0))
+        if self._saved_tick is not None and have_told:
+            held_tick = max(self._saved_tick, reached_tick)
             self._feed.put("held_until", held_tick, self._first_tick, self._recorded_ticks)
             self._saved_tick = None
 
@@ -528,9 +531,9 @@ class GridProcess:
         self._endpoint.greet_silent()
         self._feed.put("credential", self._keyring.credential)
         self._feed.put("origin", self._pace.origin_s, self._endpoint.moved)
-        silent_hosts, self._heard = len(self._part.host_rows) - len(self._heard), set()
-        progress = {"tick": self._tick, "origin_monotonic_s": self._pace.origin_s, "silent_hosts": silent_hosts}
-        log("progress", **progress, **self._timing.counts())
+        silent, self._heard = sorted(self._part.host_rows.keys() - self._heard), set()
+        progress = {"tick": self._tick, "origin_monotonic_s": self._pace.origin_s, "silent_hosts": len(silent)}
+        log("progress", **progress, **({"silent": silent} if silent else {}), **self._timing.counts())
 
     def _tell_pace(self) -> None:
         for other in self._others:

@@ -58,7 +58,7 @@ class Progress:
             sum(grid[name] for grid in grids) for name in ("ticks", "late_ticks", "commands", "late_commands")
         )
         # A frozen host's process is still there, so only a grid process can tell.
-        hosts_up = min(hosts_up, hosts - max(grid["silent_hosts"] for grid in grids))
+        hosts_up = min(hosts_up, hosts - len({host for grid in grids for host in grid.get("silent", ())}))
         left = "" if math.isinf(end_s := self._duration_s) else f"of {end_s:g} s, {duration(end_s - done_s)} left"
         line = (
             f"  {done_s:>4} {left or 's'}   "

@@ -76,6 +76,10 @@ class Recollection:
         return self._attendance.has_quorum_told and not self._attendance.new_hosts
 
     @property
+    def has_heard_most(self) -> bool:
+        return self._backing.is_majority(self._attendance.members - self._attendance.untold)
+
+    @property
     def knows_epochs(self) -> bool:
         return self._attendance.knows_epochs
 
