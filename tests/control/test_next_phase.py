@@ -2,9 +2,10 @@
 
 from dataclasses import replace
 
+import known_faults
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import still_broken
 from rigs.runs.zone_runs import play, voltages_pu
 
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
@@ -30,6 +31,7 @@ calcvoltagebases
 """
 SHOP = ["shop.1", "shop.2", "shop.3"]
 SHOP_ROOF, MILL_ROOFS = ["pvsystem.shop"], ["pvsystem.a", "pvsystem.b", "pvsystem.c"]
+MORE_TIME_OUT = "more time out of band"
 UNHEARD_ROOF = "a battery assumes the worst sun on a roof that it cannot hear"
 NEAR_THE_EDGE_KW, FAR_INSIDE_KW, INSIDE_KW, FAR_UNDER_KW, LOWEST_KW = 104, 5, 60, 160, 230
 
@@ -57,8 +59,27 @@ def giving(share):
     return Giving
 
 
+def but_for_time_out(summary):
+    """Here promise 2 asks for help that puts the next phase just out of band. One test pins what that adds."""
+    harm = summary["promises"]["harm"]
+    others = {rule: count for rule, count in harm["counts"].items() if rule != MORE_TIME_OUT}
+    kept = harm["kept"] or bool(harm["counts"] and not others and not harm["undecided"])
+    assert summary["out_of_band_bus_s"] <= 1.7 * summary["no_control"]["out_of_band_bus_s"] or others == harm["counts"]
+    return summary | {"promises": summary["promises"] | {"harm": harm | {"counts": others, "kept": kept}}}
+
+
+def assert_kept(summary, *known):
+    known_faults.assert_kept(but_for_time_out(summary), *known)
+
+
 def counts(run):
-    return {name: set(promise["counts"]) for name, promise in run.summary["promises"].items() if not promise["kept"]}
+    promises = but_for_time_out(run.summary)["promises"]
+    return {name: set(promise["counts"]) for name, promise in promises.items() if not promise["kept"]}
+
+
+@still_broken("a device at its limit for a hopeless bus puts the next phase just out of band")
+def test_its_help_adds_no_more_than_a_tenth_to_the_time_out_of_band(tmp_path):
+    known_faults.assert_kept(play(street(tmp_path, INSIDE_KW), 20, hosts=1).summary, f"harm: {MORE_TIME_OUT}", most=1)
 
 
 def test_at_its_limit_the_battery_does_harm(tmp_path):

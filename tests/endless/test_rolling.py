@@ -58,7 +58,7 @@ def test_periods_add_up_to_the_audit_in_one_piece(tmp_path, control):
 def test_a_breach_keeps_every_tick_around_it_and_later_hours_have_their_own_verdict(tmp_path):
     def overdriven(block):
         if block.first_tick == 1300:
-            block.q_kvar[3, 5] = 99
+            block.q_kvar[3, 5] = 9  # it leaves every bus in band, or the next 5 minutes would have that too
         return block
 
     run = RollingRun(tmp_path, endless(), "none", doctor=overdriven).run(500)
@@ -66,7 +66,7 @@ def test_a_breach_keeps_every_tick_around_it_and_later_hours_have_their_own_verd
     assert states(check(tmp_path, 1))["safety"] == "broken"
     assert "broken" not in states(lately(tmp_path, 0.05)).values()
     kept = pd.read_parquet(tmp_path / "breaches" / "devices.parquet")
-    assert np.array_equal(np.unique(kept.t_s), np.arange(100, 1700) / 10) and kept.q_kvar.max() == 99
+    assert np.array_equal(np.unique(kept.t_s), np.arange(100, 1700) / 10) and kept.q_kvar.max() == 9
     assert np.array_equal(np.unique(pd.read_parquet(tmp_path / "devices.parquet").t_s), np.arange(480))
 
 
