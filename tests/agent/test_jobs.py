@@ -67,16 +67,15 @@ def test_a_job_that_outgrows_the_help_is_not_held_back(takes_span):
 
 
 @either_control
-def test_a_look_ends_as_soon_as_it_puts_the_customer_out_of_band(takes_span):
-    shown = outputs([0] * 400, 4, takes_span, v_pu=lambda kw: 0.935 + 0.005 * kw)
-    assert 0 < sum(kw < 3 for kw in shown[100:]) <= 6
+def test_no_look_puts_the_customer_out_of_band(takes_span):
+    shown = outputs([0] * 1200, 4, takes_span, v_pu=lambda kw: 0.935 + 0.005 * kw)
+    assert 3 < min(shown[100:]) < 3.9
 
 
-@still_broken("a job shows only while no command of kW is in force")
-def test_no_look_puts_the_customer_out_of_band():
-    times_out = sum(kw < 3 for kw in outputs([0] * 400, 4, False, v_pu=lambda kw: 0.935 + 0.005 * kw)[100:])
-    assert times_out <= 6
-    assert_mended(not times_out, times_out)
+@either_control
+def test_a_look_that_does_so_unforeseen_ends_at_once(takes_span):
+    shown = outputs([0] * 400, 4, takes_span, v_pu=lambda kw: 0.94 if kw < 1 else 0.96)
+    assert 0 < sum(kw < 1 for kw in shown[100:]) <= 6
 
 
 @either_control

@@ -117,12 +117,15 @@ def test_a_cut_that_was_in_force_at_a_takeover_outranks_the_ramp():
     ("job_kw", "soc", "reserve_soc", "told"),
     [(5, 0.6, 0.8, {}), (5, 0.15, 0, {}), (-5, 0.95, 0, {}), (5, 0.6, 0, {"kw": 3})],
 )
-def test_a_job_beyond_the_agents_bounds_gives_up_only_what_its_zone_asks(takes_span, job_kw, soc, reserve_soc, told):
-    """To give up all of it would turn the zone's call off, and the job on again, for ever."""
+def test_a_job_beyond_the_agents_bounds_makes_way_along_the_ramp_and_comes_back(
+    takes_span, job_kw, soc, reserve_soc, told
+):
+    """A span takes only what its zone asks. A fixed power rests nowhere beyond those bounds."""
     home = Home(BATTERY_ROW, takes_span, job_kw, soc, **told)
     home.ratings.reserve_soc = reserve_soc
-    helping, after = home.run(500, kw=-0.3 * job_kw), home.run(10)
-    assert (min(map(abs, helping)), after[-1], home.span) == (pytest.approx(3.5), job_kw, FREE)
+    helping, after = home.run(500, kw=-0.3 * job_kw), home.run(12)
+    least_kw = 3.5 if takes_span else told.get("kw", 0)
+    assert (min(map(abs, helping)), after[-1], home.span) == (pytest.approx(least_kw), job_kw, FREE)
     assert largest_step(job_kw, *helping, *after) <= STEP_KW + 0.01
 
 

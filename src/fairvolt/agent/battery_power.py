@@ -3,6 +3,7 @@
 import math
 from collections import deque
 
+from fairvolt.agent.held_job import HeldJob
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.job import Job
 from fairvolt.agent.last_check import LastCheck, toward
@@ -31,6 +32,7 @@ class BatteryPower:
         self._replayed_kw = math.inf  # the most of the job that a fixed power under a derate may stand for
         self._trusts_job = False  # a command may give what the job gave, also where an agent's own may not
         self._derate: Span | None = None  # that its last command left to the job
+        self._held, self._is_looking = HeldJob(settings), False
 
     def follow(self, reading: Reading, is_enabled: bool, is_own: bool) -> float:
         """Returns how much of the output is not this agent's doing."""
@@ -42,6 +44,8 @@ class BatteryPower:
     ) -> float:
         """The job and the zone's part, before any bound of an agent's own."""
         job, is_fixed = self.job, bool(derate) and not takes_span
+        if may_force and abs(added_kw) < self._idle_kw:
+            added_kw = self._held.way_with_no_call(reading) * self._idle_kw
         if takes_span and self._has_passed(reading) and not self._overshoots:
             self._passed_kw = job.kw = reading.p_kw
             job.doubt()
@@ -49,9 +53,14 @@ class BatteryPower:
             self._passed_kw = None
         if is_fixed and (job.is_stale(reading) or not may_force):  # a look could pass the derate
             job.kw = 0.0
-        is_looking = abs(added_kw) < self._idle_kw or (job.needs_look(reading) and not is_fixed)
-        self._added_kw = 0 if is_looking else added_kw
-        self._trusts_job = not is_fixed and (is_looking or not job.is_stale(reading))
+        is_looking = self._is_looking = abs(added_kw) < self._idle_kw or (job.needs_look(reading) and not is_fixed)
+        given_up_kw = math.inf if abs(added_kw) < self._idle_kw else job.may_give_up_kw(reading)
+        self._added_kw = toward(0, added_kw, given_up_kw) if is_looking else added_kw
+        # A fixed power would go on if the job ended. So beyond an agent's bounds it only passes, to or from the job.
+        is_harmless = takes_span or added_kw * job.kw > 0
+        self._trusts_job = not is_fixed and (is_looking or (is_harmless and not job.is_stale(reading)))
+        if is_fixed or abs(added_kw) < self._idle_kw:
+            self._held.forget()
         # A job that is hidden may have ended, so a derate that is eased gives it none of its power back.
         self._replayed_kw = min(self._replayed_kw, abs(derate.nearest(job.kw))) if derate and is_fixed else math.inf
         self.problem = _HELD_BY_DERATE * (is_fixed and job.has_shown)
@@ -66,7 +75,10 @@ class BatteryPower:
 
     def aim_kw(self, asked_kw: float, bounded_kw: float, check: LastCheck) -> float:
         """The bounds of an agent's own commands bind only the zone's part. To give less than the job forces nothing."""
-        return Span(bounded_kw, bounded_kw).including(check.job_kws[1] if self._trusts_job else 0).nearest(asked_kw)
+        aim_kw = Span(bounded_kw, bounded_kw).including(check.job_kws[1] if self._trusts_job else 0).nearest(asked_kw)
+        if self._way and not self._is_looking:
+            self._held.follow(self._way * (self._way * (aim_kw - asked_kw) > self._idle_kw), check.reading.at_s)
+        return aim_kw
 
     def command(
         self, asked_kw: float, aim_kw: float, kvar: float, derate: Span | None, check: LastCheck, takes_span: bool
@@ -91,6 +103,7 @@ class BatteryPower:
         self.binds |= bool(derate) and not takes_span
         if not self.binds:
             self._recent_kw.clear()
+            self._held.forget()
             return (derate.nearest(reading.p_kw), derate) if derate else (UNUSED, None)
         self._base_kw = bounded_kw - self._added_kw
         self._recent_kw.extend([bounded_kw] if self._recent_kw else [reading.p_kw, bounded_kw])
@@ -102,6 +115,7 @@ class BatteryPower:
         """No command of its own is in force."""
         self.binds, self._derate, self._replayed_kw = False, None, math.inf
         self._recent_kw.clear()
+        self._held.forget()
 
     def _eased(self, derate: Span | None, check: LastCheck) -> Span | None:
         """A derate that is eased or ended opens along the ramp, or the job that it held back would leap."""
