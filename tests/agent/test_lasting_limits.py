@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import pytest
 from known_faults import assert_mended, still_broken
-from rigs.boxes.driver_box import SOLAR_ROW, after
+from rigs.boxes.driver_box import SOLAR_ROW, Box, after
 from rigs.boxes.inverter_bench import eventually
 from rigs.boxes.standby_box import LEGACY, MODERN, change, engaged
 
@@ -96,7 +96,6 @@ def test_limits_and_derates_come_and_go_along_the_ramp(box, options):
 @either_word
 def test_one_with_an_end_moves_it_only_to_make_way_for_a_command(box, options):
     box = engaged(box, MODERN, SOLAR_ROW, **options)
-    whole = stored_kw(box)
     limit(box, 0.4)
     settles(box, 2, 2)
     limit(box, 0.4, 0.2)
@@ -106,7 +105,7 @@ def test_one_with_an_end_moves_it_only_to_make_way_for_a_command(box, options):
     limit(box, 0.4, 0.6)
     if options:
         box.drive(0, -1, lambda: "a lower limit" in box.driver.problem)
-    settles(box, *((2, 2) if options else (3, whole)))
+    settles(box, *((2, 2) if options else (3, 3)))
     limit(box, 0.4)
     settles(box, 2, 2)
 
@@ -126,7 +125,6 @@ def test_without_witnesses_it_rises_only_under_a_command(box, options):
         settles(box, 3, whole)
 
 
-@still_broken("only its installer's `WMax` needs no note, and that would take the derate out")
 def test_without_witnesses_it_rises_to_a_derate(box):
     box = engaged(box, MODERN, SOLAR_ROW)
     change(box, 0.5)
@@ -135,7 +133,11 @@ def test_without_witnesses_it_rises_to_a_derate(box):
     box.state.save_in_background = lambda **changes: Future()
     limit(box, 0.2, 0.8)
     box.drive(0, -1, lambda: stored_kw(box) > 1 or "its witnesses" in box.driver.problem, scale=0.5, limit_s=40)
-    assert_mended(stored_kw(box) > 1, 2 - stored_kw(box))
+    settles(box, 2, 2.4875, scale=0.5)
+    del box.state.save_in_background
+    box.restart()
+    box.release()
+    assert box.server.settings() == box.as_found
 
 
 def test_it_is_stored_and_lifted_under_a_pause(box):
@@ -150,25 +152,53 @@ def test_it_is_stored_and_lifted_under_a_pause(box):
 @still_broken("its `WMax` has risen for the higher limit, and a dead box cannot lower it")
 def test_it_comes_back_though_the_box_dies_under_a_higher_one(box):
     box = engaged(box, MODERN, SOLAR_ROW)
-    whole = stored_kw(box)
     limit(box, 0.4)
     settles(box, 2, 2)
     limit(box, 0.4, 0.6)
-    settles(box, 3, whole)
+    settles(box, 3, 3)
     box.driver.close()
     eventually(lambda: not is_commanded(box))
+    assert stored_kw(box) <= 3
     assert_mended(stored_kw(box) == 2, stored_kw(box))
 
 
-@still_broken("a box that hands an inverter back no longer commands it")
-def test_a_release_ends_it_along_the_ramp(box):
-    box = engaged(box, MODERN, SOLAR_ROW, told={"ramp_kw_s": RAMP_KW_S}, **BY_DEFAULT)
-    limit(box, 0.4)
-    settles(box, 2, 2)
+def retire(box):
+    change(box, 1, enrolled=False)
+    box.drive(0, 0, lambda: not box.driver.writing)
+
+
+@pytest.mark.parametrize("leave", [Box.release, retire])
+@pytest.mark.parametrize(
+    ("options", "lasting", "in_force", "stored"),
+    [(BY_DEFAULT, 0.4, 0.4, 2), ({}, 0.6, 0.4, 3)],
+    ids=["stored", "and commanded below that"],
+)
+def test_a_release_or_a_retirement_ends_it_along_the_ramp(box, options, lasting, in_force, stored, leave):
+    box = engaged(box, MODERN, SOLAR_ROW, told={"ramp_kw_s": RAMP_KW_S}, **options)
+    whole = stored_kw(box)
+    limit(box, lasting, in_force)
+    settles(box, 2, stored)
     seen = outputs_allowed(box)
+    leave(box)
+    assert stored_kw(box) == whole and not is_commanded(box)
+    assert max(later - earlier for (_, earlier), (_, later) in pairwise([(0, 2), *seen])) < 0.4
+
+
+@pytest.mark.parametrize("is_released", [False, True], ids=["a resume", "a release"])
+def test_a_flight_needs_one_note_and_a_box_that_dies_on_it_still_knows_the_installers_value(box, is_released):
+    box = engaged(box, MODERN, SOLAR_ROW, told={"ramp_kw_s": RAMP_KW_S}, **BY_DEFAULT)
+    limit(box, 0.2)
+    settles(box, 1, 1)
+    save, notes = box.state.save, []
+    box.state.save = lambda **changes: (save(**changes), notes.append(changes.get("rises_w")))
+    limit(box, 1)
+    box.driver.release_wanted = is_released
+    box.drive(0, -1, lambda: stored_kw(box) > 2)
+    box.driver.close()
+    assert stored_kw(box) < 4 and len({tuple(each) for each in notes if each}) == 1
+    box.restart()
     box.release()
-    step_kw = max(later - earlier for (_, earlier), (_, later) in pairwise([(0, 2), *seen]))
-    assert_mended(step_kw < 0.4, step_kw)
+    assert box.server.settings() == box.as_found and not box.state.now.rises_w
 
 
 def test_a_retirement_takes_it_out(box):

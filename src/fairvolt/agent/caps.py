@@ -107,13 +107,13 @@ class Caps:
                 self.recount_limit()
         return is_answered
 
-    def confirmed(self, lasting: Values) -> Values:
+    def confirmed(self, lasting: Values, rises_w: Collection[float]) -> Values:
         """The entries of those whose write has shown, so that a later value is known for an installer's."""
         entries = {point: lasting[point] for point in self.stated if len(lasting.get(point, ())) == _UNCONFIRMED}
         shown = self._inverter.stated
-        return {
-            point: [found, asked] for point, (found, _, asked) in entries.items() if is_same_cap(shown[point], asked)
-        }
+        kept = {at: [found, asked] for at, (found, _, asked) in entries.items() if is_same_cap(shown[at], asked)}
+        raised = [at for at in self.stated if at in lasting and at[1] == "WMax"]
+        return kept | {at: [lasting[at][0], w] for at in raised for w in rises_w if is_same_cap(shown[at], w)}
 
     def in_doubt(self, lasting: Values) -> list[Point]:
         """Those whose write was cut short, and that show what the inverter may have made of it."""

@@ -44,7 +44,7 @@ class Custody:
             return ""
         reason = f"{str(identity)!r} is not the inverter or firmware that was probed"
         if match == Match.NEW_FIRMWARE and (identity.shows_serial or self._only_hides_serial(unit)):
-            self._state.save(engaged=False, **_payable(unit, self._debt))
+            self._state.save(engaged=False, rises_w=[], **_payable(unit, self._debt))
         elif hands_back or self.stranger_wanted:
             self._set_aside(unit)
         else:
@@ -60,13 +60,13 @@ class Custody:
         """Once all else is handed back."""
         debt: Debt = {**self._debt, "to_restore": State().with_lasting(owed_caps)}
         owed = self._state.now.owed + [debt] * bool(owed_caps)
-        self._state.save(engaged=False, to_restore=None, owed=owed[-_MOST_OWED:])
+        self._state.save(engaged=False, to_restore=None, rises_w=[], owed=owed[-_MOST_OWED:])
 
     @property
     def _debt(self) -> Debt:
         state = self._state.now
         revert_s = state.revert_s or self._revert_s
-        return Debt(identity=state.identity, to_restore=state.to_restore or [], revert_s=revert_s)
+        return Debt(identity=state.identity, to_restore=state.with_lasting(state.lasting_with_rises), revert_s=revert_s)
 
     def _trust(self) -> None:
         self.stranger, self.stranger_wanted, self.doubt = "", False, ""
@@ -81,7 +81,7 @@ class Custody:
         debt = self._debt
         owed = [*self._state.now.owed, debt]
         changes = _reclaiming(unit, owed) or {"to_restore": None, "owed": owed[-_MOST_OWED:]}
-        self._state.save(engaged=False, **changes)
+        self._state.save(engaged=False, rises_w=[], **changes)
         log("settings_owed", level="warning", identity=debt["identity"])
 
 

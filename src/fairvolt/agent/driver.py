@@ -25,6 +25,7 @@ from fairvolt.agent.grid_tie import OffGrid
 from fairvolt.agent.handing_back import hand_back, put_controls_back, take_controls_again
 from fairvolt.agent.identity import Identity, Match
 from fairvolt.agent.inverter import Inverter, Reading
+from fairvolt.agent.last_stairs import climb
 from fairvolt.agent.lost_settings import LostSettings, are_lost
 from fairvolt.agent.obedience import Obedience
 from fairvolt.agent.pace import Closed, Pace
@@ -53,6 +54,7 @@ _TAKEOVER_S = 1.0
 _LEAST_TURN_S = 0.15  # that its settings get between two polls, even if those leave no time
 _IDLE_KW = 0.05
 _CLEAR_OF_LIMIT = 0.8  # of a limit: below it, an output is not held by it
+_PAST_WHOLE = 1.002  # of the rating that binds nothing, whatever the rounding
 _FAILURES_BEFORE_DISCOVERY = 3
 _BARRED_S = 5.0  # beyond a lapse: in so long without a lease, waiting changes are answered as not in force
 _REPEAT_S = 10.0  # by then an operator who still waits for an answer has asked again
@@ -113,7 +115,9 @@ class Driver:
         self._values, self._obedience = ControlValues(settings), Obedience(settings)
         self._meter_sign, self._lost_settings = MeterSign(settings), LostSettings()
         self._unit: Unit | None = None
-        self._memory = Memory(lambda: state.now.as_found, {}, lambda: state.now.revert_s, lambda: state.now.lasting, {})
+        self._memory = Memory(
+            lambda: state.now.as_found, {}, lambda: state.now.revert_s, lambda: state.now.lasting_with_rises, {}
+        )
         self._described: object = None
         self._identity: Identity | None = None
         self._shown_timer_s = 0  # where the record does not tell the probe's
@@ -229,7 +233,9 @@ class Driver:
         unit, problem = self._present_unit(), ""
         try:
             problem = self._identify(unit)
-            if self._hands_back and not problem:
+            if self.release_wanted and self._lets_rise and not problem:
+                problem = self._command(unit)
+            elif self._hands_back and not problem:
                 self._hand_back(unit)
             elif self._is_engaged and not self.release_wanted:
                 problem = self._drive(unit) or self.standby.problem
@@ -429,12 +435,14 @@ class Driver:
         if not ((wanted := self._wanted()) and (reading := self.reading)):
             return ""
         self._values.limit_share, self._values.may_force_power = self.limit_wanted, not self._why_no_power(unit)
+        if lets_rise := self._lets_rise:
+            self._values.limit_share, self._values.hold_kw = 1, UNUSED
         # The standby curve comes off only once the neighbors have noted that, and would give vars until then.
         is_free = wanted.idle and not (self._must_hold(unit, wanted.scale) or self.standby.has_outdated_curve)
         is_limited = self._values.ordered_kw(wanted.scale) != UNUSED
         # A later start knows an earlier one's command by its vars, and must end one that its polls keep alive.
         self._values.may_leave_vars = is_free and (is_limited or self._values.has_limit) and not self._reads_renew
-        if not wanted.enrolled:
+        if not (wanted.enrolled or lets_rise):
             self._end_commands(controls, seen)
         elif self._state.now.is_put_back or self._state.now.is_partly_back:
             take_controls_again(controls, seen, self._state)
@@ -483,6 +491,8 @@ class Driver:
     def _wanted(self) -> SetPoint | None:
         """The controller's latest set-point, if it is fresh, and no more than the record allows."""
         order, allowed, life_s = self.order, self.allowed, self._settings.wake_s + _STALL_S
+        if self._lets_rise and self._unit and self._state.may_write:
+            return SetPoint(0, 0, _PAST_WHOLE * self._unit.ratings.whole_scale, enrolled=False, idle=True)
         if not (order and allowed and order.lease == self.lease and time.monotonic() - order.at_s < life_s):
             return None
         if not self._state.may_write:
@@ -650,7 +660,8 @@ class Driver:
         if not self._is_handed_back:  # a box that cannot store that may have been replaced, by one that drives again
             self._must_lapse = True  # if it fails
             try:
-                self._owed_caps = hand_back(unit, self._state.now, self._pace)
+                by_stairs = partial(climb, self._settings, self._state, self._pace, self._read)
+                self._owed_caps = hand_back(unit, self._state.now, self._pace, by_stairs)
             except Refused as refusal:
                 self.only_settings_remain = refusal.for_good and not controls.perhaps_agents(controls.read())
                 raise
@@ -697,6 +708,13 @@ class Driver:
         # A takeover ramps from the actual output, so it needs a reading of that moment.
         taking_over = self.has_lease and not self.writing and time.monotonic() - self._leased_s < _TAKEOVER_S
         self._pace.await_beat(TICK_S if taking_over else None)
+
+    @property
+    def _lets_rise(self) -> bool:
+        """At a retirement or a release, a roof's limit opens along the ramp before its commands end."""
+        is_leaving = self.release_wanted or (self.allowed is not None and not self.allowed.enrolled)
+        takes_steps = needs_edge(LIMIT_CONTROL) not in self._state.now.habits
+        return is_leaving and takes_steps and self.writing and self._values.has_limit
 
     @property
     def _is_engaged(self) -> bool:

@@ -1,5 +1,6 @@
 """A release: every agent's command ends, and all that is not another client's goes back to how the probe found it."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 from fairvolt.agent.controls import READS_RENEW, Controls
@@ -11,25 +12,25 @@ from fairvolt.agent.unit import Unit
 from fairvolt.logs import log
 
 
-def hand_back(unit: Unit, state: State, pace: Pace) -> Values:
+def hand_back(unit: Unit, state: State, pace: Pace, climb: Callable[[Unit], None]) -> Values:
     """Returns the part of `lasting` that is still owed, since it shows 0."""
     owed = {point: state.lasting[point] for point in unit.caps.zeroed(state.overwritten)}
     shown = {point: entry for point, entry in state.lasting.items() if point not in owed}
-    _hand_back(unit, replace(state, to_restore=state.with_lasting(shown)), pace)
+    _hand_back(unit, replace(state, to_restore=state.with_lasting(shown)), pace, climb)
     return owed
 
 
-def _hand_back(unit: Unit, state: State, pace: Pace) -> None:
+def _hand_back(unit: Unit, state: State, pace: Pace, climb: Callable[[Unit], None]) -> None:
     controls = unit.controls
     if state.is_put_back and not controls.is_set_up(controls.read()):
-        return _report(put_back(unit, state))
+        return _report(put_back(unit, state, climb))
     if not (seen := controls.read()).keys() >= state.as_found.keys():
         raise InverterError("it does not show the controls that were probed")
     timers_fire = bool(state.habits) and READS_RENEW not in state.habits  # it has none until a probe has passed
     seen = _end_commands(controls, seen, timers_fire, pace)
     if others := controls.asking(seen):
         log("left_to_another_client", level="warning", controls=others)
-    problems = put_back(unit, state)
+    problems = put_back(unit, state, climb)
     _report(problems + controls.restore(controls.read() if state.lasting else seen))
 
 

@@ -34,6 +34,13 @@ class Pace:
         self._beat_s = max(self._beat_s + (after_s or self._poll_s), time.monotonic())
         self.closed.wait(self._beat_s - time.monotonic())
 
+    def await_poll(self) -> None:
+        """A whole one from now."""
+        self._await(self._poll_s)
+
     def await_lapse(self) -> None:
-        if self.closed.wait(self.lapse_s):
+        self._await(self.lapse_s)
+
+    def _await(self, seconds: float) -> None:
+        if self.closed.wait(seconds):
             raise Closed

@@ -22,9 +22,11 @@ from fairvolt.control.registry.rating import METER_SHARE
 # the first, and raises it while fewer are than the second.
 FALLING_WRITES, RISING_WRITES = 14, 18
 
+_WAY_BACK = 2  # writes: the rise to the rating, and the fall to the lasting limit
 _RATIONED_STAIRS = 2  # of a flight, or the end of one limit would leave no write for the next
 # The other stairs wear its flash too. No limit lowers it while more than so many are yet to be regained.
 _SPARE_STAIRS, _STAIR_EVERY_S = 48, 3600.0
+_NOTED_STAIRS = 24  # at a time, since an installer's value that equals one of them would pass for an agent's
 _ROUNDING = 1.01
 _SETTLING_LAGS = 3
 _STUCK_S = 10.0
@@ -51,6 +53,7 @@ class Roof(NamedTuple):
     may_command: bool  # its owner has said that no command lifts an export limit
     spent_writes: int
     is_stuck: bool = False  # it does not take the write
+    is_retired: bool = False
 
 
 class PowerCap:
@@ -69,7 +72,9 @@ class PowerCap:
         self.hold_kw = math.inf  # to which a command must bring the output, or keep it, for the next write
         self.holds_limit = False  # it is below the rating's for an export limit, or on its way up from there
         self.is_falling = False  # for a limit, once the output is there
-        self.is_on_stairs, self._stairs = False, 0
+        self.is_rising = self.is_on_stairs = False
+        self.rises_w: list[float] = []  # that it may need next, and so are best noted ahead
+        self._stairs, self._unreached_w = 0, 0.0
         self._roof: Roof | None = None
         self._bound_s, self._commanded_s, self._low_s = -math.inf, -math.inf, math.inf
 
@@ -77,17 +82,22 @@ class PowerCap:
         """Twice a poll."""
         shown_w, now_s = roof.shown_w, time.monotonic()
         is_below_rating = shown_w < roof.rated_w and not is_same_cap(shown_w, roof.rated_w)
-        may_be_limits = self.holds_limit or self.limited.lasting < 1 or not (self._roof or self.limited.is_known)
+        limited = Limited() if roof.is_retired else self.limited
+        may_be_limits = self.holds_limit or limited.lasting < 1 or not (self._roof or limited.is_known)
         self.holds_limit = is_below_rating and may_be_limits
         has_moved = not self._roof or shown_w != self._roof.shown_w
-        if has_moved or roof.output_kva > shown_w / 1000 - max(self._step_kw, self._meter_kw):
-            self._bound_s = now_s
-        is_low = self.holds_limit and not has_moved and _is_below(self.limited.in_force, roof)
+        # The output trails the stairs, so it is clear of them only once it has stayed below an earlier one.
+        is_reached = roof.output_kva > self._unreached_w / 1000 - max(self._step_kw, self._meter_kw)
+        if is_reached or not self._roof or shown_w < self._roof.shown_w:
+            self._bound_s, self._unreached_w = now_s, shown_w
+        is_low = self.holds_limit and not has_moved and _is_below(limited.in_force, roof)
         self._low_s = min(self._low_s, now_s) if is_low else math.inf
         if roof.commanded_kw < math.inf:
             self._commanded_s = now_s
         self._roof, self.stored_kw = roof, shown_w / 1000
-        aim_w = self._aim_w(roof)
+        aim_w = self._aim_w(roof, limited)
+        self.is_rising = aim_w > shown_w and not is_same_cap(aim_w, shown_w)
+        self.rises_w = [roof.rated_w] * (roof.may_command and aim_w < roof.rated_w)
         self.hold_kw, self.is_on_stairs, self.is_falling = math.inf, False, False
         if is_same_cap(aim_w, shown_w) or (aim_w < shown_w and aim_w == roof.rated_w):  # a derate has its own ramp
             return aim_w
@@ -100,9 +110,11 @@ class PowerCap:
             return shown_w  # the end of a command has just taken the step
         is_led = roof.may_command and roof.commanded_kw <= _ROUNDING * self.stored_kw
         is_clear = now_s > self._bound_s + self._settling_s
-        stair_w = shown_w + _in_grains(1000 * self._step_kw, roof)
-        self.is_on_stairs = not (is_led or is_clear) and stair_w < aim_w
-        return stair_w if self.is_on_stairs else aim_w
+        step_w = _in_grains(1000 * self._step_kw, roof)
+        stairs_w = [stair_w for count in range(_NOTED_STAIRS) if (stair_w := shown_w + (count + 1) * step_w) < aim_w]
+        self.is_on_stairs = bool(stairs_w) and not (is_led or is_clear)
+        self.rises_w += [*stairs_w * self.is_on_stairs, aim_w]
+        return stairs_w[0] if self.is_on_stairs else aim_w
 
     def holds(self, share: float) -> bool:
         """Whether the roof gives no more than that by this alone, or is being ramped down for it."""
@@ -139,12 +151,14 @@ class PowerCap:
         has_spare_stairs = self._stairs_regained_s - time.monotonic() < _SPARE_STAIRS * _STAIR_EVERY_S
         return roof.spent_writes < FALLING_WRITES and has_spare_stairs
 
-    def _aim_w(self, roof: Roof) -> float:
+    def _aim_w(self, roof: Roof, limited: Limited) -> float:
         """A limit that has an end raises it only where a command can bring the lasting one back."""
-        limited, kept_w = self.limited, min(roof.shown_w, roof.rated_w)
+        kept_w = min(roof.shown_w, roof.rated_w)
         is_overridden = (roof.may_command or limited.lasting == 0) and limited.in_force > limited.lasting
         is_free = limited.lasting >= 1 or is_overridden
         aim_w = roof.rated_w if is_free else _share_w(limited.lasting, roof)
+        if is_overridden and roof.may_command:  # no further than it must, since a dead box leaves it there
+            aim_w = max(_share_w(limited.in_force, roof), kept_w)
         if is_same_cap(aim_w, roof.shown_w):
             return aim_w
         if aim_w < roof.shown_w:
@@ -152,7 +166,7 @@ class PowerCap:
         if self.holds_limit and not (limited.is_known or is_overridden):
             return kept_w
         if roof.may_command:
-            return aim_w if roof.spent_writes < FALLING_WRITES else roof.rated_w
+            return aim_w if roof.spent_writes < FALLING_WRITES - _WAY_BACK * is_overridden else roof.rated_w
         aim_w = min(aim_w, max(_share_w(limited.in_force, roof), kept_w))  # no command would hold that one
         return aim_w if roof.spent_writes < RISING_WRITES or aim_w == roof.rated_w else kept_w
 

@@ -59,7 +59,7 @@ class Standby:
     def __init__(self, state: ReplicatedState, settings: AgentSettings) -> None:
         self.may_replace_curve, self.rule_has_curves = False, True
         self.power_cap, self._state, self._revert_s = PowerCap(settings), state, settings.inverter.revert_s
-        self._no_export_limit = settings.inverter.no_export_limit
+        self._no_export_limit, self._poll_s = settings.inverter.no_export_limit, settings.poll_s
         self._rested_s = 0.0  # by then it has all of its spare writes again
         self._resting: str | None = None  # the identity of that inverter
         self._orders_noted: Future[None] | None = None
@@ -77,7 +77,7 @@ class Standby:
         self._caps_agree: Allowed | None = None  # as far as they can
         self._capped_scale, self._caps_fall_short, self._why_off = math.inf, False, ""
         self._noted: tuple[list[Any], Future[None]] | None = None
-        self._noted_s = self._look_s = self._caps_due_s = -math.inf
+        self._noted_s = self._look_s = self._caps_due_s = self._rose_s = -math.inf
         self._answered_s, self.refuses_controls = -math.inf, False
         self._retry, self._lease, self._may_hide_cap = BackOff(), 0, False
         self._made_up: dict[tuple[Point, float], bool] = {}  # whether the inverter made that cap of an agent's
@@ -143,7 +143,7 @@ class Standby:
         """Before each command, which depends on `capping`. It asks the inverter nothing."""
         self._answered_s = time.monotonic()
         self._output = (reading.p_kw, math.hypot(reading.p_kw, reading.q_kvar)) if reading else (math.inf, math.inf)
-        self._may_command = unit.inverter.identity.is_vouched_by(self._no_export_limit)
+        self._may_command = allowed.enrolled and unit.inverter.identity.is_vouched_by(self._no_export_limit)
         if allowed != self._allowed:
             self._allowed, self.problem = allowed, ""
             self._retry.make_due()
@@ -170,7 +170,8 @@ class Standby:
         changes = self._cap_changes(unit, allowed, is_off_grid)
         if self._lifts_unnoted(unit, allowed, changes):
             return
-        self._caps_agree = allowed if not changes or (self.problem and allowed.enrolled) else None
+        is_owed = changes or (self.power_cap.is_rising and not allowed.enrolled)
+        self._caps_agree = allowed if not is_owed or (self.problem and allowed.enrolled) else None
         if self.misses_curve(unit) and allowed.enrolled and (allowed.scale < 1 or not allowed.idle):
             self._curve_agrees = None
         elif self._curve_agrees != allowed or lease != self._lease or time.monotonic() > self._look_s:
@@ -187,16 +188,18 @@ class Standby:
             self._make(unit, changes, allowed.scale)
 
     def _lifts_unnoted(self, unit: Unit, allowed: Allowed, changes: list[_Change]) -> bool:
-        """A limit should not outlast its order for want of witnesses. Only the installer's value needs no note."""
+        """A limit should not outlast its order for want of witnesses. The record has the rating's value already."""
         cap, now_s = self.power_cap, time.monotonic()
         rises = [each for each in changes if each.value > each.entry[1]]
         may_lift = rises and cap.holds_limit and self._may_command and not cap.is_on_stairs
         self._rise_due_s = min(self._rise_due_s, now_s) if may_lift else math.inf
         if now_s < self._rise_due_s + _NOTING_S or not self._retry.is_due:
             return False
-        if unit.caps.for_rating(allowed.scale).get(unit.caps.points[-1]) != rises[-1].entry[0]:
+        point, found = rises[-1].point, rises[-1].entry[0]
+        rated = unit.caps.for_rating(allowed.scale)[point]
+        if point != unit.caps.points[-1] or rated not in (found, *self._state.now.rises_w):
             return False
-        self._write(unit, [rises[-1]._replace(value=rises[-1].entry[0])])
+        self._write(unit, [rises[-1]._replace(value=rated)])
         return True
 
     def _settle(self, unit: Unit, doubted: list[Point]) -> None:
@@ -227,7 +230,9 @@ class Standby:
         if time.monotonic() < self._limited_s + LEAP_S:
             inverter.rising_caps = {}
             changes, lifts = [each for each in changes if each not in lifts], []
-        if not (changes and self._are_noted(changes)):
+        if not (
+            changes and self._is_next_rise_due(changes) and (self._climbs_on(changes) or self._are_noted(unit, changes))
+        ):
             return
         if lifts and not inverter.rising_caps:  # only now, since the roof gives too little until they are written
             inverter.rising_caps = {each.point[1]: each.value for each in lifts}
@@ -236,6 +241,18 @@ class Standby:
             inverter.rising_caps = {}
             if unit.curve and changes[0].point == unit.curve.point:
                 self._look_at(unit.curve, changes[0].entry)
+
+    def _is_next_rise_due(self, changes: list[_Change]) -> bool:
+        """A whole poll after the last one. It waits out a short rest, or every other poll would go without a stair."""
+        left_s = self._rose_s + self._poll_s - time.monotonic() if any(map(_raises_power, changes)) else 0
+        if is_due := left_s < self._poll_s / 4:
+            time.sleep(max(left_s, 0))
+        return is_due
+
+    def _climbs_on(self, changes: list[_Change]) -> bool:
+        """A flight of stairs needs one note, while no pause in it could have let a replacement take over."""
+        is_unbroken = not self._noted and time.monotonic() < self._rose_s + self._revert_s
+        return is_unbroken and all(_raises_power(each) and each.value in self._state.now.rises_w for each in changes)
 
     def hold_off(self, unit: Unit) -> None:
         """With each command. It looks first, or it would wipe out a curve that another client has just adopted."""
@@ -261,13 +278,20 @@ class Standby:
         state, news = self._state.now, dict[str, Any]()
         if (spent := _in_blocks(self._spent_writes)) < state.spent_writes:
             news["spent_writes"] = spent
-        lasting = state.lasting | unit.caps.confirmed(state.lasting)
+        lasting = state.lasting | unit.caps.confirmed(state.lasting, state.rises_w)
+        if (rises_w := self._rises_w(unit)) != state.rises_w and not self.power_cap.is_rising:
+            news["rises_w"] = rises_w
         if self._curve_is_back and unit.curve and (point := unit.curve.point) in state.overwritten:
             lasting[point] = lasting[point][:1]
         if lasting != state.lasting:
             news["to_restore"] = state.with_lasting(lasting)
         if news:
             self._orders_noted = self._state.save_in_background(**news)
+
+    def _rises_w(self, unit: Unit) -> list[float]:
+        """The installer's own value is worth a note only as the top of a flight."""
+        cap, found = self.power_cap, unit.caps.installers().values()
+        return [watts for watts in cap.rises_w if cap.is_on_stairs or watts not in list(found)[-1:]]
 
     @property
     def _rest_left_s(self) -> float:
@@ -290,7 +314,7 @@ class Standby:
         is_bound = allowed.enrolled and not is_off_grid
         is_zeroed = unit.inverter.zeroed & self._state.now.lasting.keys()
         has_caps = caps.points and self._state.now.lasting.keys() >= set(caps.points)
-        has_power_cap = has_caps and is_bound and not (is_zeroed or caps.are_rates)
+        has_power_cap = has_caps and not (is_off_grid or is_zeroed or caps.are_rates)
         if not has_power_cap:
             self.power_cap.forget()
         if is_zeroed:
@@ -299,7 +323,7 @@ class Standby:
             return []
         installers = caps.installers()
         rated = caps.for_rating(allowed.scale) if is_bound else installers
-        wanted = rated | self._next_power_cap(unit, rated, allowed.scale) if has_power_cap else rated
+        wanted = rated | self._next_power_cap(unit, rated, allowed) if has_power_cap else rated
         wanted = {point: value for point, value in wanted.items() if not is_same_cap(value, shown[point])}
         if wanted and (self._capped_scale < math.inf or self._caps_due_s == -math.inf):
             self._caps_due_s = now_s + _SOON_S
@@ -322,8 +346,8 @@ class Standby:
             for point, value in wanted.items()
         ]
 
-    def _next_power_cap(self, unit: Unit, rated: Values, scale: float) -> Values:
-        point, rating_kw = unit.caps.points[-1], unit.ratings.listed.kw * scale
+    def _next_power_cap(self, unit: Unit, rated: Values, allowed: Allowed) -> Values:
+        point, rating_kw = unit.caps.points[-1], unit.ratings.listed.kw * allowed.scale
         roof = Roof(
             rating_kw,
             rated[point],
@@ -334,6 +358,7 @@ class Standby:
             self._may_command,
             self._spent_writes,
             is_stuck=bool(self.problem),
+            is_retired=not allowed.enrolled,
         )
         return {point: self.power_cap.next_w(roof)}
 
@@ -402,15 +427,16 @@ class Standby:
         }
         return next((reason for reason, holds in reasons.items() if holds), "")
 
-    def _are_noted(self, changes: list[_Change]) -> bool:
+    def _are_noted(self, unit: Unit, changes: list[_Change]) -> bool:
         """Just now, so that no replacement has had the time to take over since."""
         values = [(change.point, change.value) for change in changes]
         is_stale = time.monotonic() > self._noted_s + self._revert_s
         if not self._noted or self._noted[0] != values or self._noted[1].cancelled() or is_stale:
             state, self._noted_s = self._state.now, math.inf
-            lasting = state.lasting | {change.point: change.entry for change in changes}
+            lasting = state.lasting | unit.caps.confirmed(state.lasting, state.rises_w)
+            lasting |= {change.point: change.entry for change in changes}
             news = {"to_restore": state.with_lasting(lasting), "spent_writes": _in_blocks(self._spent_writes + 1)}
-            self._noted = values, self._state.save_in_background(**news)
+            self._noted = values, self._state.save_in_background(**news, rises_w=self._rises_w(unit))
             self._noted[1].add_done_callback(self._note_time)
             return False
         return self._noted[1].done() and self._noted_s < math.inf
@@ -428,6 +454,7 @@ class Standby:
             problems = [*filter(None, map(_refusal_of, changes))]
             is_taken = not problems
         finally:
+            self._rose_s = time.monotonic() if any(map(_raises_power, changes)) else self._rose_s
             if unit.registers.setting_writes > writes and (is_rationed or not is_taken):
                 self._rested_s = now_s + min(self._rest_left_s, SPARE_WRITES * WRITE_EVERY_S) + WRITE_EVERY_S
         self.problem = next(iter(problems), "")
@@ -436,6 +463,10 @@ class Standby:
         else:
             self._retry.reset()
             log("standby_set", settings=[change.point[1] for change in changes])
+
+
+def _raises_power(change: _Change) -> bool:
+    return change.point[1] == "WMax" and bool(change.value > change.entry[1])
 
 
 def _in_blocks(writes: int) -> int:
@@ -453,7 +484,7 @@ def _refusal_of(change: _Change) -> str:
     return ""
 
 
-def put_back(unit: Unit, state: State) -> list[str]:
+def put_back(unit: Unit, state: State, climb: Callable[[Unit], None] = lambda _: None) -> list[str]:
     """Its curve and its caps, unless another client has set them since. Returns what it would not take back."""
     if state.has_caps:
         unit.inverter.read_nameplate()
@@ -470,7 +501,9 @@ def put_back(unit: Unit, state: State) -> list[str]:
     for point in unit.caps.in_doubt(state.lasting):
         if unit.caps.is_made_of(point, state.lasting[point][-1]):
             found[point] = state.lasting[point][0]
-    writes += [partial(unit.caps.write, *cap) for cap in found.items()]
+    for point, value in found.items():
+        writes += [partial(climb, unit)] * (point[1] == "WMax" and point in unit.caps.points)
+        writes.append(partial(unit.caps.write, point, value))
     for write in writes:
         try:
             write()

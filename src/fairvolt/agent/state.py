@@ -54,6 +54,7 @@ class State:
     is_put_back: bool = False  # its controls are, for a retirement. They are then no longer an agent's to write
     is_partly_back: bool = False  # that has failed, and its installer may have set some of them since
     spent_writes: int = 0  # of those that its curve and caps have to spare
+    rises_w: list[float] = field(default_factory=list)  # that an agent may give its `WMax` with no further note
     level_kw: float = math.inf  # as in `ExportLevel`; an earlier release kept to none
     no_curve: str = ""  # why the probe has left it no standby curve
     order_mark: int = 0  # of the orders in force, which an old or empty disk would not show
@@ -67,6 +68,10 @@ class State:
     def lasting(self) -> dict[Point, list[Any]]:
         """Its curve and its caps, if an agent sets them: each as it was found, and then what may be an agent's."""
         return {(model, name): value for model, name, value in self.to_restore or () if isinstance(value, list)}
+
+    @property
+    def lasting_with_rises(self) -> dict[Point, list[Any]]:
+        return {point: entry + self.rises_w * (point[1] == "WMax") for point, entry in self.lasting.items()}
 
     @property
     def has_curve(self) -> bool:
