@@ -201,6 +201,22 @@ def test_a_flight_needs_one_note_and_a_box_that_dies_on_it_still_knows_the_insta
     assert box.server.settings() == box.as_found and not box.state.now.rises_w
 
 
+@pytest.mark.parametrize("has_witnesses", [True, False])
+def test_by_default_stairs_take_over_as_a_limit_of_0_ends_but_nobody_waits_for_them(box, has_witnesses):
+    box = engaged(box, MODERN, SOLAR_ROW, told={"ramp_kw_s": RAMP_KW_S}, **BY_DEFAULT)
+    whole = stored_kw(box)
+    limit(box, 1, 0)
+    box.drive(0, -1, lambda: box.written("WMaxLimPct")[-3:] == [0, 0, 0])
+    assert stored_kw(box) == whole
+    if not has_witnesses:
+        box.state.save_in_background = lambda **changes: Future()
+    seen = outputs_allowed(box)
+    limit(box, 1)
+    settles(box, 4, whole)
+    assert has_witnesses == (1 in box.written("WMax"))
+    assert max(later - earlier for (_, earlier), (_, later) in pairwise(seen)) < 0.4
+
+
 def test_a_retirement_takes_it_out(box):
     box = engaged(box, MODERN, SOLAR_ROW, **BY_DEFAULT)
     whole = stored_kw(box)

@@ -112,6 +112,26 @@ def test_by_default_each_limit_above_a_standing_one_of_0_lets_the_roof_produce(m
             assert home.kw <= allowed_kw + 0.06 or not is_followed, seed
 
 
+@pytest.mark.parametrize("first_kw", [0, 1, 4])
+def test_by_default_a_limit_of_0_under_which_the_sun_has_grown_ends_along_the_ramp(monkeypatch, first_kw):
+    home = clocked_home(monkeypatch)
+    home.own_kw = first_kw
+    for limited in [Limited()] * 5 + [Limited(0)] * 30:
+        home.second_under(limited)
+    assert (home.kw, home.writes) == (0, 0)  # or a dead box would leave it dark
+    home.own_kw = 4.8
+    assert max(home.second_under(Limited()) for _ in range(40)) <= STEP_KW + 0.02
+    assert (home.kw, home.stored_kw) == (4.8, RATED_KW)
+
+
+def test_a_flight_ends_once_the_output_has_stopped_following(monkeypatch):
+    home = clocked_home(monkeypatch, ramp_kw_s=0.1)
+    home.own_kw = 1
+    for limited in [Limited(0.1, 0.1)] * 20 + [Limited()] * 120:
+        home.second_under(limited)
+    assert home.stored_kw == RATED_KW and home.writes < 16
+
+
 @still_broken("each step of a slow ramp is a stair")
 def test_by_default_one_rise_keeps_to_the_spare_writes(monkeypatch):
     home = clocked_home(monkeypatch, ramp_kw_s=0.1)

@@ -5,6 +5,7 @@ It holds the rating, and the export limit that has no end. No write of it moves 
 - It falls only once a command has ramped the output down to it.
 - Where a command is safe, one holds the output while it rises, and then leads the output up.
 - Elsewhere it rises by stairs of one step, until it no longer binds.
+- There it also takes over from a command of 0 that ends.
 
 journal/decisions/a-limit-outlives-its-box.md
 """
@@ -22,6 +23,7 @@ from fairvolt.control.registry.rating import METER_SHARE
 # the first, and raises it while fewer are than the second.
 FALLING_WRITES, RISING_WRITES = 14, 18
 
+_TAKING_OVER_WRITES = 8  # likewise for a fall at the end of a command of 0, which no order has asked for
 _WAY_BACK = 2  # writes: the rise to the rating, and the fall to the lasting limit
 _RATIONED_STAIRS = 2  # of a flight, or the end of one limit would leave no write for the next
 # The other stairs wear its flash too. No limit lowers it while more than so many are yet to be regained.
@@ -74,7 +76,7 @@ class PowerCap:
         self.is_falling = False  # for a limit, once the output is there
         self.is_rising = self.is_on_stairs = False
         self.rises_w: list[float] = []  # that it may need next, and so are best noted ahead
-        self._stairs, self._unreached_w = 0, 0.0
+        self._stairs, self._unreached_w, self._dark_s = 0, 0.0, -math.inf
         self._roof: Roof | None = None
         self._bound_s, self._commanded_s, self._low_s = -math.inf, -math.inf, math.inf
 
@@ -83,7 +85,10 @@ class PowerCap:
         shown_w, now_s = roof.shown_w, time.monotonic()
         is_below_rating = shown_w < roof.rated_w and not is_same_cap(shown_w, roof.rated_w)
         limited = Limited() if roof.is_retired else self.limited
-        may_be_limits = self.holds_limit or limited.lasting < 1 or not (self._roof or limited.is_known)
+        if takes_over := self._takes_over(roof, limited):
+            limited = Limited(0, 0) if limited.in_force else limited
+        is_for_limit = self.holds_limit or self.is_falling or limited.lasting < 1
+        may_be_limits = is_for_limit or not (self._roof or limited.is_known)
         self.holds_limit = is_below_rating and may_be_limits
         has_moved = not self._roof or shown_w != self._roof.shown_w
         # The output trails the stairs, so it is clear of them only once it has stayed below an earlier one.
@@ -98,14 +103,14 @@ class PowerCap:
         aim_w = self._aim_w(roof, limited)
         self.is_rising = aim_w > shown_w and not is_same_cap(aim_w, shown_w)
         self.rises_w = [roof.rated_w] * (roof.may_command and aim_w < roof.rated_w)
-        self.hold_kw, self.is_on_stairs, self.is_falling = math.inf, False, False
+        self.hold_kw, self.is_on_stairs, self.is_falling = 0 if takes_over else math.inf, False, False
         if is_same_cap(aim_w, shown_w) or (aim_w < shown_w and aim_w == roof.rated_w):  # a derate has its own ramp
             return aim_w
         if aim_w < shown_w:
-            self.hold_kw, self.is_falling = math.inf if roof.is_stuck else aim_w / 1000, True
+            self.hold_kw, self.is_falling = math.inf if roof.is_stuck else min(self.hold_kw, aim_w / 1000), True
             is_there = roof.output_kw <= aim_w / 1000 + self._step_kw or roof.commanded_kw <= _ROUNDING * aim_w / 1000
             return aim_w if is_there else min(shown_w, roof.rated_w)
-        self.hold_kw = self.stored_kw if roof.may_command else math.inf
+        self.hold_kw = self.stored_kw if roof.may_command else self.hold_kw
         if roof.commanded_kw == math.inf and now_s < self._commanded_s + 2 * self._poll_s:
             return shown_w  # the end of a command has just taken the step
         is_led = roof.may_command and roof.commanded_kw <= _ROUNDING * self.stored_kw
@@ -146,6 +151,17 @@ class PowerCap:
         if self.is_on_stairs and not is_rationed:
             self._stairs_regained_s = max(self._stairs_regained_s, time.monotonic()) + _STAIR_EVERY_S
         return is_rationed or not self.is_on_stairs
+
+    def _takes_over(self, roof: Roof, limited: Limited) -> bool:
+        """Whether a command of 0 must stay until this holds the roof. The sun may have grown past any safe command."""
+        is_dark = roof.commanded_kw == 0
+        may_fall = self._may_fall(roof) and roof.spent_writes < _TAKING_OVER_WRITES and not roof.is_stuck
+        if roof.may_command or roof.is_retired or not is_dark:
+            self._dark_s = -math.inf
+        elif not limited.in_force:
+            self._dark_s = time.monotonic()
+        is_high = roof.shown_w > max(1000 * self._step_kw, roof.grain_w)
+        return may_fall and is_high and time.monotonic() < self._dark_s + _STUCK_S
 
     def _may_fall(self, roof: Roof) -> bool:
         has_spare_stairs = self._stairs_regained_s - time.monotonic() < _SPARE_STAIRS * _STAIR_EVERY_S

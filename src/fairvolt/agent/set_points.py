@@ -101,7 +101,7 @@ class ControlValues:
             return UNUSED
         if self.may_force_power or self.limit_share == 0:
             return min(self.limit_share * self._kw * scale if self.limit_share < 1 else UNUSED, self.hold_kw)
-        return self.hold_kw if self.hold_kw < self._sun.free_kw else UNUSED
+        return self.hold_kw if self.hold_kw <= max(self._sun.free_kw, 0) else UNUSED
 
     def _limited_kw(self, scale: float) -> float:
         return min(self.ordered_kw(scale), self.stored_kw if self.limit_is_stored else UNUSED)
