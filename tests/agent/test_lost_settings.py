@@ -4,7 +4,7 @@ import pytest
 from rigs.boxes.driver_box import SOLAR_ROW, TIMER, after, changed, driven
 from rigs.boxes.inverter_bench import Quirks, eventually
 
-from fairvolt.agent.driver import Order
+from fairvolt.agent.commander import Order
 
 
 def reboot(box, **factory):

@@ -8,7 +8,7 @@ from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, poll
 from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
 from rigs.boxes.local_state import LocalState
 
-from fairvolt.agent import driver, probe
+from fairvolt.agent import commander, probe
 from fairvolt.agent.controls import READS_RENEW, needs_edge
 from fairvolt.agent.registers import InverterError, Refused, Registers
 from fairvolt.launch.pilot.server import InverterServer
@@ -105,7 +105,7 @@ def test_a_new_start_ends_a_running_twins_command_and_lets_it_see_that(box):
     first, lease, twin = box.driver, box.driver.lease, twin_of(box)
 
     def first_doubts():  # a new lease sends its controller to the witnesses, who know of the later start
-        first.order = driver.Order(lease, time.monotonic(), driver.SetPoint(0, -1, 1, True))
+        first.order = commander.Order(lease, time.monotonic(), commander.SetPoint(0, -1, 1, True))
         return first.lease > lease
 
     box.drive(0, 1, first_doubts, [twin])
@@ -147,7 +147,7 @@ def test_a_fronius_that_another_client_polls_is_refused(box, every_s, cause):
 
 
 def test_a_poller_that_comes_later_is_found_at_the_next_idle_lapse(box, monkeypatch):
-    monkeypatch.setattr(driver, "RECHECK_S", 1)
+    monkeypatch.setattr(commander, "RECHECK_S", 1)
     box = box(SOLAR_ROW, FRONIUS)
     box.assume_probed(READS_RENEW)
     with poller(box, 0.5):

@@ -8,7 +8,7 @@ from pymodbus.constants import ExcCodes
 from rigs.boxes.driver_box import BATTERY_ROW, NO_RAMP, SOLAR_ROW, after, stating, vars_in_percent
 from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
 
-from fairvolt.agent import driver
+from fairvolt.agent import commander
 from fairvolt.agent.controls import READS_RENEW
 from fairvolt.agent.set_points import Allowed
 from fairvolt.launch.pilot.server import InverterServer
@@ -42,7 +42,7 @@ def test_a_rating_that_is_the_nameplate_spills_no_sun(box):
 
 @pytest.mark.parametrize(("row", "scale"), [(SOLAR_ROW, 1), (BATTERY_ROW, 1.4)])
 def test_a_command_that_holds_a_cut_is_not_left_to_lapse(box, monkeypatch, row, scale):
-    monkeypatch.setattr(driver, "RECHECK_S", 0.5)
+    monkeypatch.setattr(commander, "RECHECK_S", 0.5)
     box = box(row, MAKES["Fronius"], told=UNDERSOLD)
     box.driver.allowed = Allowed(scale, True)
     box.assume_probed(READS_RENEW)

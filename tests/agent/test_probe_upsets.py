@@ -8,8 +8,8 @@ from rigs.boxes.driver_box import SOLAR_ROW, after
 from rigs.boxes.inverter_bench import Quirks, eventually
 
 from fairvolt.agent import probe
+from fairvolt.agent.commander import Order
 from fairvolt.agent.controls import VALUES_RENEW, needs_edge
-from fairvolt.agent.driver import Order
 from fairvolt.agent.inverter import Inverter
 from fairvolt.agent.registers import Unanswered
 from fairvolt.agent.set_points import Allowed, SetPoint

@@ -6,7 +6,8 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.agent.driver import Driver, Order
+from fairvolt.agent.commander import Order
+from fairvolt.agent.driver import Driver
 from fairvolt.agent.engagement import EngagementRequest, Engager
 from fairvolt.agent.export_level import BARRED_UNSEEN
 from fairvolt.agent.ratings import Rating

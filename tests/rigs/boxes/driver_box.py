@@ -7,7 +7,8 @@ from contextlib import closing, contextmanager
 from rigs.boxes.inverter_bench import bench, eventually, street
 from rigs.boxes.local_state import LocalState
 
-from fairvolt.agent.driver import Driver, Order
+from fairvolt.agent.commander import Order
+from fairvolt.agent.driver import Driver
 from fairvolt.agent.identity import Identity
 from fairvolt.agent.points import IDENTITY
 from fairvolt.agent.registers import Registers
