@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import pytest
 from known_faults import assert_mended, still_broken
-from rigs.boxes.driver_box import SOLAR_ROW, Box, after
+from rigs.boxes.driver_box import SOLAR_ROW, Box, after, changed
 from rigs.boxes.inverter_bench import eventually
 from rigs.boxes.standby_box import LEGACY, MODERN, change, engaged
 
@@ -215,6 +215,32 @@ def test_by_default_stairs_take_over_as_a_limit_of_0_ends_but_nobody_waits_for_t
     settles(box, 4, whole)
     assert has_witnesses == (1 in box.written("WMax"))
     assert max(later - earlier for (_, earlier), (_, later) in pairwise(seen)) < 0.4
+
+
+@pytest.mark.parametrize(("share", "scale", "kw"), [(0.4, 1, 2), (1, 0.5, 2.4875)], ids=["a limit", "a derate"])
+def test_a_cap_that_a_restore_has_forgotten_is_known_again_once_its_change_is_repeated(box, share, scale, kw):
+    box = engaged(box, MODERN, SOLAR_ROW, replace_curve=False, **BY_DEFAULT)
+    backup = box.state.now
+    for is_restored in (True, False):
+        limit(box, share)
+        change(box, scale)
+        settles(box, kw, kw, scale)
+        if is_restored:
+            box.driver.close()
+            box.state.now = backup
+            box.restart()
+    box.release()
+    assert not changed(box).keys() & {(702, "WMax"), (702, "VAMax")}
+
+
+def test_an_installers_cap_stays_though_a_later_limit_equals_it(box):
+    box = engaged(box, MODERN, SOLAR_ROW, **BY_DEFAULT)
+    box.drive(0, -1, box.gives(4, -1))
+    box.server.set(702, "WMax", 2000)
+    limit(box, 0.4)
+    settles(box, 2, 2)
+    box.release()
+    assert stored_kw(box) == 2
 
 
 def test_a_retirement_takes_it_out(box):

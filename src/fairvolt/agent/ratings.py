@@ -83,6 +83,10 @@ class Ratings:
         pairs = zip(rated, self.nameplate, strict=True)
         return Rating(*(own * _INSIDE_A_DERATE if own < _SAME_RATING * stated else math.inf for own, stated in pairs))
 
+    def derated_caps(self, scale: float) -> Rating:
+        """Those of a derate, whatever its inverter shows."""
+        return Rating(*(own * scale * _INSIDE_A_DERATE if scale < 1 else math.inf for own in self.listed))
+
     def rate_cap_kw(self, scale: float) -> float:
         """That holds a battery's job inside a derate, whatever vars its standby curve gives."""
         rated = Rating(*(own * scale for own in self.listed))

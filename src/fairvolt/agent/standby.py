@@ -81,6 +81,7 @@ class Standby:
         self._answered_s, self.refuses_controls = -math.inf, False
         self._retry, self._lease, self._may_hide_cap = BackOff(), 0, False
         self._made_up: dict[tuple[Point, float], bool] = {}  # whether the inverter made that cap of an agent's
+        self._first_shown: Values = {}  # of its nameplate, what has not changed since
         self._lifts_caps = False  # past a derate, which a limit must hold first
         self._limited_s = math.inf  # since when it has been on; an inverter may ramp down to it from its whole rating
 
@@ -167,6 +168,8 @@ class Standby:
         if doubted := unit.caps.in_doubt(self._state.now.lasting):
             self._caps_agree = None
             return self._settle(unit, doubted) if is_noted else None
+        if self._recalls_caps(unit, allowed, is_noted):
+            return
         changes = self._cap_changes(unit, allowed, is_off_grid)
         if self._lifts_unnoted(unit, allowed, changes):
             return
@@ -186,6 +189,15 @@ class Standby:
                 self._note_rest(unit)
         elif is_noted and self._retry.is_due and not is_ramping:
             self._make(unit, changes, allowed.scale)
+
+    def _recalls_caps(self, unit: Unit, allowed: Allowed, may_note: bool) -> bool:
+        state, shown = self._state.now, unit.inverter.stated
+        self._first_shown = {at: value for at, value in (self._first_shown or shown).items() if shown.get(at) == value}
+        entries = unit.caps.forgotten(state.lasting, self._first_shown, allowed.scale, self.power_cap.limited.lasting)
+        if entries and may_note:
+            self._orders_noted = self._state.save_in_background(to_restore=state.with_lasting(state.lasting | entries))
+        self._caps_agree = None if entries else self._caps_agree
+        return bool(entries)
 
     def _lifts_unnoted(self, unit: Unit, allowed: Allowed, changes: list[_Change]) -> bool:
         """A limit should not outlast its order for want of witnesses. The record has the rating's value already."""

@@ -1,0 +1,17 @@
+# A roof leapt as it was let go
+
+**Found by** the known issues.
+
+**How it showed.** A retirement or a release took a limit off in one write: from 2 to 4 kW at a ramp of 0.2 kW a poll. By default, so did the end of a timed limit of 0 under which the sun had grown.
+
+**Cause.** Only the end of a derating or of a standing limit had stairs, and only an enrolled roof's command opened along the ramp.
+
+**Fix.** A command first opens along the ramp (`Commander._lets_rise`). `WMax` then rises by the same stairs as ever: in the driver's polls for a retirement, and in `agent/last_stairs.py` for a release.
+As a command of 0 ends, it stays until `WMax` has fallen to its least value, and stairs lead on from there. To store that 0 from the start would leave a dead box's roof dark for good, so it is stored only for those seconds.
+
+**Cost.** A retirement or a release is answered later by the ramp's time and a note to the witnesses. Each stair is a write to flash.
+
+**Left.** The end of a curtailment in grown sun, and of a derating that no cap holds. [Two limits cannot both hold there](a-spills-end-lifted-the-export-limit.md): no register shows the home's export limit, and any command above the last free output may lift it.
+Stairs would keep both at a spill's end, but take about ten writes to flash, of 24 a day, and broken cloud ends dozens of spills in a day.
+
+**Tests.** `tests/agent/test_lasting_limits.py`, from `test_a_release_or_a_retirement_ends_it_along_the_ramp` on, and `tests/agent/test_power_cap.py`.
