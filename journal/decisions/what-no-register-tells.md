@@ -33,3 +33,14 @@ A dead box renews nothing, so only a lasting setting can hold its cut. A Fronius
 `WSet` is one power and no bound, so it holds a cut only by [stopping the job](power-only-on-need.md).
 A dead inverter takes no write, so a retirement that waited for its timers might never end.
 [The trial cap](../bugs/bug-curves-and-caps-not-put-back.md#the-trial-cap-stays), [late writes](../bugs/inflight-write-after-release.md) and [a GEN24's edge](../bugs/edges-for-a-trim.md) have their own entries.
+
+## Tried again on the bench
+
+One run each, of a 5 kW roof in 4 kW of sun.
+
+| issue | tried | result |
+|---|---|---|
+| A cut without caps lapses with its box (K105) | Its limit is left with no revert timer. The box dies under a derating to 2.5 kW and a spill of 1.5 kW | The cut holds, but so does the spill: 1 kW. The next start takes that limit for another client's, and the roof still gives 1 kW after a raise and a release. It would also lift the home's export limit for good. Not kept |
+| A derated and paused device holds its vars at 0 (K106) | A roof whose caps hold the derating is let go, at 1.08 pu | Still 0 vars, since its installer's curve stays off under a derating: no cap binds the vars. A mend must write that curve scaled to the rating, and the record knows an agent's curve only by its voltages, which would then be the installer's |
+
+The reversion values of model 704 could hold a cut. No mock has them, and no Fronius does.
