@@ -192,6 +192,16 @@ def test_a_spill_under_which_the_sun_has_grown_ends_along_the_ramp():
     assert_mended(largest_step(held_kw, *kws) <= STEP_KW + 0.01, largest_step(held_kw, *kws))
 
 
+@still_broken("with no stored limit, any command above what it last gave by itself could lift an export limit")
+def test_by_default_so_does_a_derate_without_caps():
+    home = Home(SOLAR_ROW, own_kw=2)
+    home.values.may_force_power = False
+    held_kw, home.own_kw = home.run(5, scale=0.2)[-1], 4
+    kws = home.run(20)
+    assert kws[-1] == 4
+    assert_mended(largest_step(held_kw, *kws) <= STEP_KW + 0.01, largest_step(held_kw, *kws))
+
+
 def test_a_limit_that_could_lift_an_export_limit_rises_no_further_than_the_roof_went_by_itself():
     home = Home(SOLAR_ROW, own_kw=3)
     home.values.may_force_power, home.values.limit_share = False, 0

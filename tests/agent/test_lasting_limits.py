@@ -243,6 +243,19 @@ def test_an_installers_cap_stays_though_a_later_limit_equals_it(box):
     assert stored_kw(box) == 2
 
 
+def test_stairs_that_are_too_fine_to_tell_apart_come_further_apart_instead(box):
+    box = engaged(box, MODERN, SOLAR_ROW, **BY_DEFAULT)
+    limit(box, 0.4)
+    settles(box, 2, 2)
+    box.driver.close()
+    box.settings.controller["ramp_kw_s"] = 0.01
+    box.restart()
+    box.driver.allowed, seen = Allowed(1, False), outputs_allowed(box)
+    box.drive(0, 0, lambda: stored_kw(box) > 2.07)
+    (first_s, first_kw), *_, (last_s, last_kw) = (now for last, now in pairwise([(0, 2), *seen]) if now[1] > last[1])
+    assert 0.008 < (last_kw - first_kw) / (last_s - first_s) <= 0.01
+
+
 def test_a_retirement_takes_it_out(box):
     box = engaged(box, MODERN, SOLAR_ROW, **BY_DEFAULT)
     whole = stored_kw(box)

@@ -124,6 +124,14 @@ def test_by_default_a_limit_of_0_under_which_the_sun_has_grown_ends_along_the_ra
     assert (home.kw, home.stored_kw) == (4.8, RATED_KW)
 
 
+def test_a_limit_that_this_start_has_stored_ends_though_no_neighbor_has_told_its_orders(monkeypatch):
+    home = clocked_home(monkeypatch)
+    home.stored_kw = 3
+    for limited in [Limited(0.2, 0.2, is_known=False)] * 20 + [Limited(is_known=False)] * 40:
+        home.second_under(limited)
+    assert home.stored_kw == 3 and home.writes > 1
+
+
 def test_a_flight_ends_once_the_output_has_stopped_following(monkeypatch):
     home = clocked_home(monkeypatch, ramp_kw_s=0.1)
     home.own_kw = 1

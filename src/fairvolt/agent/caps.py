@@ -114,6 +114,7 @@ class Caps:
         shown = self._inverter.stated
         kept = {at: [found, asked] for at, (found, _, asked) in entries.items() if is_same_cap(shown[at], asked)}
         raised = [at for at in self.stated if at in lasting and at[1] == "WMax"]
+        raised = [at for at in raised if not any(is_same_cap(shown[at], noted) for noted in lasting[at][1:])]
         return kept | {at: [lasting[at][0], w] for at in raised for w in rises_w if is_same_cap(shown[at], w)}
 
     def forgotten(self, lasting: Values, first_shown: Values, scale: float, share: float) -> Values:

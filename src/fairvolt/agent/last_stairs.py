@@ -21,7 +21,7 @@ def climb(
     inverter, point, cap = unit.inverter, unit.caps.points[-1], PowerCap(settings)
     noted: list[float] = []
     while unit.caps.is_agents(point):
-        pace.await_poll()
+        pace.wait(cap.stair_s)
         inverter.read_nameplate()
         found_w, shown_w, grain_w = (
             inverter.installed.get(point),

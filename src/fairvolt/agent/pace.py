@@ -34,13 +34,9 @@ class Pace:
         self._beat_s = max(self._beat_s + (after_s or self._poll_s), time.monotonic())
         self.closed.wait(self._beat_s - time.monotonic())
 
-    def await_poll(self) -> None:
-        """A whole one from now."""
-        self._await(self._poll_s)
-
     def await_lapse(self) -> None:
-        self._await(self.lapse_s)
+        self.wait(self.lapse_s)
 
-    def _await(self, seconds: float) -> None:
+    def wait(self, seconds: float) -> None:
         if self.closed.wait(seconds):
             raise Closed

@@ -29,6 +29,7 @@ _RATIONED_STAIRS = 2  # of a flight, or the end of one limit would leave no writ
 # The other stairs wear its flash too. No limit lowers it while more than so many are yet to be regained.
 _SPARE_STAIRS, _STAIR_EVERY_S = 48, 3600.0
 _NOTED_STAIRS = 24  # at a time, since an installer's value that equals one of them would pass for an agent's
+_LEAST_STAIR = 0.005  # of its rating, or it could not be told from the last one
 _ROUNDING = 1.01
 _SETTLING_LAGS = 3
 _STUCK_S = 10.0
@@ -76,7 +77,9 @@ class PowerCap:
         self.is_falling = False  # for a limit, once the output is there
         self.is_rising = self.is_on_stairs = False
         self.rises_w: list[float] = []  # that it may need next, and so are best noted ahead
+        self.stair_s = self._poll_s  # between two rises, at the least
         self._stairs, self._unreached_w, self._dark_s = 0, 0.0, -math.inf
+        self._highest_w = 0.0  # that it has shown to this start, so no limit that its disk may lack is lower
         self._roof: Roof | None = None
         self._bound_s, self._commanded_s, self._low_s = -math.inf, -math.inf, math.inf
 
@@ -99,7 +102,7 @@ class PowerCap:
         self._low_s = min(self._low_s, now_s) if is_low else math.inf
         if roof.commanded_kw < math.inf:
             self._commanded_s = now_s
-        self._roof, self.stored_kw = roof, shown_w / 1000
+        self._roof, self.stored_kw, self._highest_w = roof, shown_w / 1000, max(self._highest_w, shown_w)
         aim_w = self._aim_w(roof, limited)
         self.is_rising = aim_w > shown_w and not is_same_cap(aim_w, shown_w)
         self.rises_w = [roof.rated_w] * (roof.may_command and aim_w < roof.rated_w)
@@ -114,8 +117,9 @@ class PowerCap:
         if roof.commanded_kw == math.inf and now_s < self._commanded_s + 2 * self._poll_s:
             return shown_w  # the end of a command has just taken the step
         is_led = roof.may_command and roof.commanded_kw <= _ROUNDING * self.stored_kw
-        is_clear = now_s > self._bound_s + self._settling_s
-        step_w = _in_grains(1000 * self._step_kw, roof)
+        is_clear = now_s > self._bound_s + self._settling_s + self.stair_s - self._poll_s
+        step_w = _in_grains(max(1000 * self._step_kw, _LEAST_STAIR * roof.rated_w), roof)
+        self.stair_s = self._poll_s * max(step_w / (1000 * self._step_kw), 1)
         stairs_w = [stair_w for count in range(_NOTED_STAIRS) if (stair_w := shown_w + (count + 1) * step_w) < aim_w]
         self.is_on_stairs = bool(stairs_w) and not (is_led or is_clear)
         self.rises_w += [*stairs_w * self.is_on_stairs, aim_w]
@@ -179,8 +183,9 @@ class PowerCap:
             return aim_w
         if aim_w < roof.shown_w:
             return aim_w if self._may_fall(roof) else kept_w
-        if self.holds_limit and not (limited.is_known or is_overridden):
-            return kept_w
+        is_in_doubt = self.holds_limit and not (limited.is_known or is_overridden)
+        if is_in_doubt and not is_same_cap(min(self._highest_w, aim_w), aim_w):
+            return min(self._highest_w, roof.rated_w)
         if roof.may_command:
             return aim_w if roof.spent_writes < FALLING_WRITES - _WAY_BACK * is_overridden else roof.rated_w
         aim_w = min(aim_w, max(_share_w(limited.in_force, roof), kept_w))  # no command would hold that one

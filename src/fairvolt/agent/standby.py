@@ -255,15 +255,15 @@ class Standby:
                 self._look_at(unit.curve, changes[0].entry)
 
     def _is_next_rise_due(self, changes: list[_Change]) -> bool:
-        """A whole poll after the last one. It waits out a short rest, or every other poll would go without a stair."""
-        left_s = self._rose_s + self._poll_s - time.monotonic() if any(map(_raises_power, changes)) else 0
+        """It waits out a short rest, or every other poll would go without a stair."""
+        left_s = self._rose_s + self.power_cap.stair_s - time.monotonic() if any(map(_raises_power, changes)) else 0
         if is_due := left_s < self._poll_s / 4:
             time.sleep(max(left_s, 0))
         return is_due
 
     def _climbs_on(self, changes: list[_Change]) -> bool:
         """A flight of stairs needs one note, while no pause in it could have let a replacement take over."""
-        is_unbroken = not self._noted and time.monotonic() < self._rose_s + self._revert_s
+        is_unbroken = not self._noted and time.monotonic() < self._rose_s + self.power_cap.stair_s + self._revert_s
         return is_unbroken and all(_raises_power(each) and each.value in self._state.now.rises_w for each in changes)
 
     def hold_off(self, unit: Unit) -> None:
