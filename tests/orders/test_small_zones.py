@@ -1,6 +1,7 @@
 """An order to a zone of one or two boxes is also on the disks of their neighbors in other zones."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
@@ -13,7 +14,9 @@ from rigs.drills.agent_links import LinkedStreet
 
 from fairvolt.control.orders.signatures import public_key_of
 from fairvolt.host.order_desk import parse_orders
+from fairvolt.operator import order_list
 from fairvolt.operator.giving import Giving
+from fairvolt.operator.roster import Roster
 from fairvolt.operator.spreading import _Progress
 from fairvolt.units import SOLAR
 from fairvolt.wire.zones import Zone
@@ -66,6 +69,24 @@ def test_a_limit_that_was_given_in_a_radio_outage_outlasts_the_zones_disks(stree
         street.start(at, keeps_disk=False)
     assert street.run(30, lambda: street.latest[0]._driver.limit_wanted == pytest.approx(0.4))
     assert answer["disks"] == BOXES
+
+
+def test_the_list_has_it_before_the_radio_has_brought_it_back(street, members, monkeypatch):
+    give(street, members, {"order": "pause", "id": "crew"})
+    for at in members:
+        street.latest[at].close()
+        street.start(at, keeps_disk=False).cut_off = True
+    street.run(1)
+
+    def replies_of(_client, _path, at, messages, **_):
+        return {key: ask(street, at, message) for key, message in messages.items()}
+
+    monkeypatch.setattr(order_list, "replies_of", replies_of)
+    roster = Roster(neighbors_of=lambda box: {*range(BOXES)} - {box})
+    client = SimpleNamespace(has_agents=True, roster=roster, operator_keys=[public_key_of(KEY)])
+    street.latest[BOXES - 1].frozen = True
+    (view,) = order_list.view_zones(client, {"small": Zone(SMALL, {}, members)}, 0).values()
+    assert (len(view.held), view.is_whole, view.heard_share) == (1, True, 1)
 
 
 def test_with_all_neighbors_down_the_answer_counts_the_zones_own_disks(street, members):

@@ -8,6 +8,7 @@ from fairvolt.store.quorums import copies
 
 MACHINE = "machine"  # the key under which an asker notes whose reply it is
 UNASKED = "unasked"  # and this one, in what stands for a machine that it has yet to ask
+AS_RELAY = "as_relay"  # and this one, if it has asked a box of another zone
 
 Cell = tuple[int, ...]
 

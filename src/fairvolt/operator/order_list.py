@@ -13,11 +13,12 @@ from fairvolt.control.orders.superseding import precedence
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.keys.signer import author_of, described_byline, is_authorized
 from fairvolt.operator.client import PAUSE_S, Client, callers
-from fairvolt.operator.counting import MACHINE
+from fairvolt.operator.counting import AS_RELAY, MACHINE
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import replies_of
 from fairvolt.operator.zone_clock import ZoneClock, clock_of
 from fairvolt.operator.zone_view import Standing, ZoneView, listed_ids
+from fairvolt.store.quorums import OTHER_COPIES
 from fairvolt.wire.zones import Zone
 
 IN_FORCE, RESUMED, RAN_OUT = "in force", "resumed", "ran out"
@@ -54,15 +55,19 @@ def view_zones(
     """It asks once, and then until each view is whole or the deadline nears. Over a mesh, an urgent one is a sample."""
 
     def ask(host: int, names: list[str]) -> None:
-        messages = dict(enumerate({"zone": zones[name].number, **(focus or {})} for name in names))
+        more = [{"relays": True} if host in relays.get(name, ()) else {} for name in names]
+        messages = {at: {"zone": zones[name].number, **(focus or {}), **more[at]} for at, name in enumerate(names)}
         for at, reply in replies_of(client, ORDERS_PATH, host, messages, deadline_s=deadline_s if views else 0).items():
-            replies[names[at]][host] = reply | {MACHINE: host}
+            replies[names[at]][host] = reply | {MACHINE: host} | ({AS_RELAY: True} if more[at] else {})
 
     keepers = {
         name: zone.hosts if client.has_agents else client.hosts_around(zone.hosts) for name, zone in zones.items()
     }
     if is_urgent and (mesh := client.mesh_rounds()):
-        keepers = {name: mesh.sample(hosts) for name, hosts in keepers.items()}
+        keepers, relays = {name: mesh.sample(hosts) for name, hosts in keepers.items()}, {}
+    else:
+        relays = _relays_of_small_zones(client, zones)
+        keepers |= {name: [*keepers[name], *boxes] for name, boxes in relays.items()}
     replies: dict[str, dict[int, Json]] = {name: {host: {} for host in hosts} for name, hosts in keepers.items()}
     views, operator_keys = dict[str, ZoneView](), client.operator_keys
     with callers(len(set().union(*keepers.values())), client.has_agents) as pool:
@@ -96,6 +101,15 @@ def described_orders(client: Client, views: Mapping[str, ZoneView]) -> list[Json
         for name, view in views.items()
         for row in _described(view, clock_of(view, wall_clock_s), is_void)
     ]
+
+
+def _relays_of_small_zones(client: Client, zones: Mapping[str, Zone]) -> dict[str, set[int]]:
+    """One or two boxes may all be on empty disks. Their neighbors then have the orders."""
+    small = {name: zone.hosts for name, zone in zones.items() if client.has_agents and len(zone.hosts) <= OTHER_COPIES}
+    if not small:
+        return {}
+    neighbors_of = client.roster.neighbors_of
+    return {name: {each for box in own for each in neighbors_of(box) or ()} - {*own} for name, own in small.items()}
 
 
 def _needs_history(view: ZoneView) -> bool:

@@ -12,7 +12,7 @@ from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.orders.order import Order
 from fairvolt.host.order_desk import fact_from_text
 from fairvolt.keys.signer import is_authorized
-from fairvolt.operator.counting import MACHINE, cells_concerned, counted_disks
+from fairvolt.operator.counting import AS_RELAY, MACHINE, cells_concerned, counted_disks
 from fairvolt.operator.log import Json
 from fairvolt.store.quorums import may_hide_copies, most_silent
 from fairvolt.wire.zones import Zone
@@ -111,8 +111,10 @@ class ZoneView:
     @property
     def heard_share(self) -> float:
         """Of its machines, those that told their orders. It is 0 unless one also told the time."""
-        told = sum("signed" in reply for reply in self._replies_of(Standing.HEARD, Standing.STORE_ONLY))
-        return told / max(len(self.replies), len(self.zone.hosts)) if self.timed else 0
+        heard = self._replies_of(Standing.HEARD, Standing.STORE_ONLY)
+        told = sum("signed" in reply and AS_RELAY not in reply for reply in heard)
+        asked = sum(AS_RELAY not in reply for reply in self.replies)
+        return told / max(asked, len(self.zone.hosts)) if self.timed else 0
 
     def _replies_of(self, *standings: Standing) -> list[Json]:
         return [reply for reply, own in zip(self.replies, self._standings, strict=True) if own in standings]
