@@ -13,7 +13,7 @@ from fairvolt.control.facts.as_items import Kept, row_of
 from fairvolt.control.facts.fact import NO_ZONE, Fact, FactKind
 from fairvolt.control.facts.statements import Statement, statement_in
 from fairvolt.control.node import Inputs, Node
-from fairvolt.control.orders.inheritance import home_noted
+from fairvolt.control.orders.inheritance import home_noted, inherited
 from fairvolt.control.orders.leaps import Leap, state_leap
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.registry.placement import Placement
@@ -123,6 +123,20 @@ def test_a_device_takes_its_home_from_its_own_hosts_word_alone(forged):
     cell.leapt()
     (node := cell.hosts[0][0])._hand_inherited(0)
     assert home_noted(node.facts, 0) == (0, ())
+
+
+def test_a_replacement_does_not_take_a_thiefs_word_that_a_moved_device_has_kept_no_orders():
+    cell = Cell()
+    cell.store(THIEF).state(FactKind.HOME.value, 2, 9, bytes(4))
+    cell.leapt()
+    cell.revoke(later := REVOKED.with_reissued([THIEF]))
+    cell.keyrings[THIEF] = keyring_of(THIEF, serial=later.serial_to_issue(THIEF), revocations=later)
+    cell.start(THIEF)
+    (node := cell.hosts[THIEF][0]).facts.former_homes = {2: 1}
+    cell.leapt()
+    node._hand_inherited(2)
+    pause = Order(1, 1, OrderKind.PAUSE, 0, given_s=1)
+    assert inherited(home_noted(node.facts, 2), 0, [pause]) == {pause}
 
 
 def test_a_replacement_takes_its_devices_homes_from_its_predecessor_and_can_outrank_that():

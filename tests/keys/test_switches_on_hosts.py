@@ -5,7 +5,9 @@ import random
 import numpy as np
 import pytest
 from rigs.grids.switched_grids import two_feeders
+from rigs.processes.changing_fleet import Hosts
 from rigs.processes.credentials import AUTHORITY, keyring_of
+from rigs.processes.real_cluster import until
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.facts.as_items import Kept
@@ -14,13 +16,16 @@ from fairvolt.control.facts.switch_words import Words, bare
 from fairvolt.control.node import Inputs, Node
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rules import find_rule
+from fairvolt.host.api_messages import SWITCHES_PATH
 from fairvolt.host.revocation_facts import RevocationFacts
 from fairvolt.host.switch_desk import answer_switch, parse_switch
 from fairvolt.keys.badge import Right
 from fairvolt.keys.revocations import Revocations
 from fairvolt.keys.scope import Scope
 from fairvolt.keys.switch_signer import MachineSignatory, signed_state
+from fairvolt.operator.client import Client
 from fairvolt.signals import MEASUREMENT
+from fairvolt.wire.folder import ClusterFolder
 
 FLEET, HOSTS, THIEF = commission(two_feeders()), range(3), 2
 PLACEMENT = Placement.of(FLEET, np.arange(6) % 3, 3)
@@ -190,3 +195,29 @@ def test_after_a_revocation_the_latest_honest_report_holds(seed):
                 reports.append(state(is_open, version))
     assert cell.revoke() == {reports[-1] == state(True, reports[-1].version)}
     assert all(bare(cell.store(host).latest(reports[0]) or reports[0]) == reports[-1] for host in (0, 1))
+
+
+def test_real_hosts_keep_what_a_drained_one_was_told_and_drop_what_a_stolen_one_says(tmp_path):
+    scenario = two_feeders(duration_s=600)
+    with Hosts(tmp_path, scenario, hosts=4) as fleet:
+
+        def all_hold(*moved):
+            states = [state for name, state in fleet.statuses().items() if name not in fleet.unwatched]
+            return states and all(state.get("moved_switches") == [*moved] for state in states)
+
+        def says(host, switch, state):
+            client, message = Client(ClusterFolder(fleet.cluster)), {"switch": switch, "state": state}
+            until(lambda: client.tell(host, SWITCHES_PATH, message)["status"] == "heard")
+
+        says(3, "S1", "open")
+        until(lambda: all_hold("S1"))
+        fleet.prepare_again(scenario, "--drain", 3)
+        fleet.ask("handover", "--restart")
+        until(lambda: all_hold("S1"))
+        says(2, "breaker", "open")
+        until(lambda: all_hold("S1", "breaker"))
+        fleet.unwatched = {name for name, state in fleet.statuses().items() if state["host"] == 2}
+        fleet.ask("revoke", "host-3")
+        fleet.ask("revoke", "host-2")
+        until(lambda: all_hold("S1"))
+        fleet.assert_sound()

@@ -9,9 +9,11 @@ import pytest
 from known_faults import assert_mended, still_broken
 from rigs.processes.credentials import AUTHORITY, keyring_of
 
+from fairvolt.control.facts.fact import Fact, FactKind
 from fairvolt.errors import InputError
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.revocations import Revocations
+from fairvolt.keys.switch_signer import MachineSignatory
 from fairvolt.wire import broadcast, cast_keys
 from fairvolt.wire.addresses import LOOPBACK, loopback_addresses
 from fairvolt.wire.broadcast import Broadcaster, Cargo
@@ -194,3 +196,19 @@ def test_news_of_a_revoked_box_is_refused_while_its_frame_key_still_counts(netwo
     assert not is_heard() and hearer._counts["revoked"] == 1
     hearer._keys._keyring.take_revocations(AUTHORITY.signed(revoked.with_reissued([0])))
     assert is_heard()
+
+
+def test_no_unsigned_state_of_a_switch_counts_while_a_revoked_box_has_a_frame_key_that_does(network):
+    keyring = (hearer := network.box(1))._keys._keyring
+
+    def counts_after(seconds):
+        network.now_s += seconds
+        hearer.receive()
+        signatory = MachineSignatory(keyring)
+        return signatory.author(signatory.signed(Fact(FactKind.SWITCH, 1, 1, (0,), b"1"), signatory.rumor())) == 1
+
+    assert counts_after(1)
+    keyring.take_revocations(AUTHORITY.signed(revoked := Revocations().without([0])))
+    assert not counts_after(60)
+    keyring.take_frame_key(AUTHORITY.frame_key(revoked))
+    assert [counts_after(0), counts_after(29), counts_after(2)] == [False, False, True]

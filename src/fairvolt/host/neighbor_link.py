@@ -81,6 +81,10 @@ class NeighborLink(PeerLink):
         heard_s = max([self._started_s, *map(self._endpoint.heard_s, self.peers)])
         return HEARS_NOBODY if self.peers and time.monotonic() - heard_s > _DEAF_S else None
 
+    def _is_in_range(self, peer: int) -> bool:
+        """Only neighbors have links, also those that it merely expects."""
+        return True
+
     def _is_its_own(self, datagram: Datagram) -> bool:
         letters = mail_of(rows_of([datagram], LETTER)) if datagram.kind == Kind.MAIL else []
         is_own = all(letter.sender == datagram.sender and not speaks_for_another(letter) for letter in letters)

@@ -19,6 +19,7 @@ from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 
 # Any host may call. Past the first few, each is greeted more rarely, or a cell's greetings would grow with its square.
 _CLOSE_CALLERS, _SLACK_S = 32, 0.1
+_BY_RADIO = Kind.FRAMES, Kind.FRAME_DELTAS, Kind.MAIL
 
 
 class PeerLink:
@@ -38,6 +39,7 @@ class PeerLink:
         """Also after a device has joined."""
         placement, in_reach = self._node.placement, self._node.radio.hosts_in_reach()
         self._routes = Routes(self._number, self._node.fleet, placement.neighbor_hosts, in_reach)
+        self._in_range = {*self.peers}
         for peer in (*self.peers, *placement.backup_hosts(self._number), *placement.backed_up_hosts(self._number)):
             self._add(peer)
             self._endpoint.allow_quiet(peer, 0)
@@ -58,6 +60,8 @@ class PeerLink:
         while self._endpoint.strangers:
             self._meet(self._endpoint.strangers.pop())
         for datagram in arrived:
+            if datagram.kind in _BY_RADIO and not self._is_in_range(datagram.sender):
+                continue
             if datagram.kind in (Kind.FRAMES, Kind.FRAME_DELTAS):
                 frames.setdefault((datagram.tick, datagram.kind), []).append(datagram)
             elif datagram.kind == Kind.MAIL:
@@ -86,13 +90,19 @@ class PeerLink:
     def numbers(self) -> dict[str, float]:
         return traffic(len(self.missing()), self._endpoint.counts)
 
+    def _is_in_range(self, peer: int) -> bool:
+        """Any host may call, but one whose devices lie elsewhere has no word in these controllers' zones."""
+        return peer in self._in_range
+
     def _send_host_mail(self, tick: int, mail: Sequence[HostMail]) -> None:
         for peer, letters in host_letters(mail):
             if self._meet(peer):
                 self._endpoint.send(peer, Kind.HOST_MAIL, tick, letters)
 
     def _deliver_host_mail(self, datagram: Datagram) -> None:
-        mail = host_mail_of(self._number, rows_of([datagram], HOST_LETTER))
+        named = host_mail_of(self._number, rows_of([datagram], HOST_LETTER))
+        mail = [each for each in named if each.message.host == datagram.sender]  # or one host could be a whole quorum
+        self._endpoint.counts["forged"] += len(named) - len(mail)
         is_trusted = self._endpoint.vouches_for(datagram.sender)  # if not, a pause must still get through
         self._node.arrive_from_hosts(mail if is_trusted else [*filter(is_for_the_store, mail)])
 

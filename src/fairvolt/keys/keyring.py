@@ -34,6 +34,7 @@ class Keyring:
         self.edition: dict[str, object] = {}  # of a host's or a grid process's folder
         self.installation: dict[str, object] = {}  # a box's: whether it waits for a `first_start`, and its witnesses
         self.first_start: FirstStart | None = None
+        self.oldest_frame_key: int | None = None  # the version of the oldest that a box which broadcasts still takes
         self.roster = ""  # of a box's file
         self.tls: ssl.SSLContext = server_context(credential)
         self._source, self._lock = source, threading.Lock()

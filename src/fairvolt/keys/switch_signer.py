@@ -31,7 +31,9 @@ class MachineSignatory:
         return signed_state(state, self._keyring.credential.api, teller)
 
     def rumor(self) -> tuple[int, ...]:
-        return ANY_MACHINE, self.revocations.version
+        """Under an old frame key, a revoked box can still use another's name."""
+        oldest = self._keyring.oldest_frame_key
+        return ANY_MACHINE, self.revocations.version if oldest is None else min(self.revocations.version, oldest)
 
     def author(self, fact: Fact) -> int | None:
         """A person's word stands whatever becomes of the key, as an order does."""

@@ -46,7 +46,7 @@ class CastKeys:
         self._versions: dict[int, int] = {}  # of each neighbor's frame key, and so of its revocations
         self._links = Links(keyring, lambda secret: _Link(secret[:32], secret[32:]))
         self.for_frames, self._switch_s = self._latest.key, math.inf
-        self._earlier: dict[bytes, float] = {}  # frame keys, and until when each counts
+        self._earlier: dict[FrameKey, float] = {}  # frame keys, and until when each counts
         self.owes_introduction = True
         self._wanted, self._lagging = set(neighbors), set[int]()
         self._troubles, self._rested_s = Counter[int](), dict[int, float]()
@@ -67,7 +67,7 @@ class CastKeys:
 
     def frame_keys(self) -> Iterator[bytes]:
         yield self._latest.key
-        yield from self._earlier
+        yield from (each.key for each in self._earlier)
 
     def note_heard(self, box: int, key: bytes) -> None:
         """Under that key."""
@@ -104,11 +104,12 @@ class CastKeys:
             self._troubles.clear()
             self._rested_s = {_ANYONE: now_s + _PATIENCE_S}
             if earlier != self._latest:
-                self._earlier[earlier.key], self._switch_s = now_s + _OVERLAP_S, min(self._switch_s, now_s + _SWITCH_S)
+                self._earlier[earlier], self._switch_s = now_s + _OVERLAP_S, min(self._switch_s, now_s + _SWITCH_S)
         if now_s >= self._switch_s:
             self.for_frames, self._switch_s = self._latest.key, math.inf
         if self._earlier:
             self._earlier = {key: until_s for key, until_s in self._earlier.items() if until_s > now_s}
+        self._keyring.oldest_frame_key = min(self._earlier, default=self._latest).version
         if self._latest.version < self._links.credential.revocations.version:
             self.note_trouble(_ANYONE)
 

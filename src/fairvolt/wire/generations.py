@@ -2,7 +2,7 @@
 
 Processes name theirs in every greeting. That a generation has existed stays true, so even a replayed word counts.
 They name their placement too, and give a ticket to no process of another in their cell. Next comes their edition.
-Last, a host names the size of the frames that it takes as deltas.
+Then a host names the size of the frames that it takes as deltas. Last is a 1, which 0.4.0 did not send.
 """
 
 from collections.abc import Collection
@@ -38,6 +38,11 @@ def delta_frame_bytes_in(greeting: bytes) -> int:
     return generation_in(greeting[4 * _BYTES :])
 
 
+def fills_ratings(greeting: bytes) -> bool:
+    """A grid process of 0.4.0 leaves anything in the `rating` of a measurement."""
+    return bool(generation_in(greeting[5 * _BYTES :]))
+
+
 class Generations:
     def __init__(self, number: int, own: int) -> None:
         self.own = own
@@ -60,10 +65,7 @@ class Generations:
         self.placement = self.latest_placement = TakenUp.read(data).placement
 
     def greeting(self, generation: int) -> bytes:
-        """Without the numbers at its end that are 0."""
-        numbers = [generation, self.placement, *self.edition, self.delta_frame_bytes]
-        while numbers and not numbers[-1]:
-            numbers.pop()
+        numbers = [generation, self.placement, *self.edition, self.delta_frame_bytes, 1]
         return b"".join(number.to_bytes(_BYTES, "little") for number in numbers)
 
     def require_same_placement(self, peer: int, greeting: bytes) -> None:

@@ -148,6 +148,9 @@ class HostStore:
             elif each.kind == FactKind.HOME:  # all that a replaced host has left of its devices' inherited orders
                 yield each._replace(version=0)
 
+    def is_void(self, statement: Statement) -> bool:
+        return self._notary.is_void(statement)
+
     def state(self, kind: int, subject: int, version: int, content: bytes) -> None:
         """Unless it has already, or with a higher version."""
         if not (held := self.stated(kind, subject)) or (held.version, held.content) < (version, content):

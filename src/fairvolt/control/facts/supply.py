@@ -12,7 +12,7 @@ from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, FactKind
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.facts.holding import Offer
 from fairvolt.control.facts.keeping import HostStore
-from fairvolt.control.orders.inheritance import home_noted, own_home_note
+from fairvolt.control.orders.inheritance import as_if_still_in, home_noted, own_home_note
 from fairvolt.control.orders.order import member_named, needs_signature
 from fairvolt.units import Array
 
@@ -76,7 +76,10 @@ class Supply:
         self, store: HostStore, device: int, home: int, orders_of: Callable[[frozenset[int]], Offer]
     ) -> None:
         if stated := store.stated(FactKind.HOME, device):
-            own = own_home_note(stated.version, stated.content)
+            content, former_home = stated.content, self._facts.former_homes.get(device)
+            if former_home is not None and store.is_void(stated):
+                content = as_if_still_in(former_home, content)  # a thief may have left out any order of that zone
+            own = own_home_note(stated.version, content)
             if own > self._facts.held_by(device).get(own.key, own._replace(version=-1)):
                 self._facts.keep_private(device, own)
         note = home_noted(self._facts, device)

@@ -60,5 +60,10 @@ def held_home_note(facts: Facts, device: int) -> Fact | None:
     return facts.held_by(device).get(_KEY)
 
 
+def as_if_still_in(zone: int, note: bytes) -> bytes:
+    """With that note, a device that has left the zone inherits all its orders anew."""
+    return struct.pack("<I", zone) + note[4:]
+
+
 def own_home_note(version: int, value: bytes) -> Fact:
     return Fact(*_KEY, version, (NO_ZONE,), value)
