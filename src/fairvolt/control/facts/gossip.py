@@ -406,10 +406,11 @@ class Facts:
         for device in sorted(device for device, tick in self._sending.items() if tick <= self._tick):
             if not (holder := self._holders[device]).has_letters:
                 del self._sending[device]
-            elif running[self._row(device)]:
+            elif running[row := self._row(device)]:
                 letters = holder.next_letters()
                 self._mail += [Mail(device, int(NOBODY), letter) for letter in letters]
-                self._sending[device] = self._tick + _LETTER_GAP_TICKS * len(letters)
+                is_urgent = holder.told_kind == FactKind.SWITCH and self._has_only_links[row]
+                self._sending[device] = self._tick + _LETTER_GAP_TICKS * (1 if is_urgent else len(letters))
 
     def note_change(self, devices: Collection[int]) -> None:
         self.changed.update(devices)

@@ -25,7 +25,7 @@ class Holder:
         self._unsynced: dict[tuple[int, int], Entry] = {}  # the latest write to each place on the disk
         self._outbox: dict[Key, bool] = {}  # True for news, and False for an answer
         self._parts: list[bytes] = []
-        self._sends_at_once = False
+        self.told_kind = 0  # of the first fact in its last letter
 
     @property
     def facts(self) -> Mapping[Key, Fact]:
@@ -105,7 +105,7 @@ class Holder:
     def next_letters(self) -> list[bytes]:
         """The parts of an order or a switch's state go together, or each hop would wait for the last."""
         letters = [self.next_letter()]
-        while self._sends_at_once and self._parts and len(letters) < _MOST_AT_ONCE:
+        while self.told_kind in SENT_AT_ONCE and self._parts and len(letters) < _MOST_AT_ONCE:
             letters.append(self.next_letter())
         return letters
 
@@ -115,7 +115,7 @@ class Holder:
             self._parts, taken = first_letters(map(self._as_told, keys))
             for fact in taken:
                 del self._outbox[fact.key]
-            self._sends_at_once = taken[0].kind in SENT_AT_ONCE
+            self.told_kind = taken[0].kind
         return self._parts.pop(0)
 
     def _as_told(self, key: Key) -> Fact:
