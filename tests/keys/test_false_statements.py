@@ -84,6 +84,22 @@ def test_a_false_leap_ends_with_the_revocation_and_a_true_one_stays():
     assert cell.leapt() == [502] * 2
 
 
+@pytest.mark.parametrize(
+    ("seen", "leapt"),
+    [([range(1000)], 0), ([range(100), range(500, 1000)], 401), ([range(300, 1000)], 290)],
+    ids=["it saw every tick", "it saw a leap", "it has started since"],
+)
+def test_a_host_believes_in_no_leap_over_ticks_that_it_saw_pass_or_that_are_still_to_come(seen, leapt):
+    cell = Cell()
+    for leap in (Leap(10, 10**6), Leap(600, 300), Leap(2000, 10**6)):
+        state_leap(cell.store(THIEF), 0, leap)
+    cell.leapt()
+    node, measured = cell.hosts[0][0], np.zeros(1, MEASUREMENT)
+    for tick in (tick for ticks in seen for tick in ticks[::11]):
+        node.step(Inputs(tick, tick / 10, measured))
+    assert node.orders.leaps.ticks_since(TIMED) == leapt
+
+
 def test_the_thiefs_replacement_is_heard_again():
     cell = Cell()
     cell.store(THIEF).state(FactKind.LEAPS.value, 0, 2**32 - 1, b"")

@@ -6,7 +6,7 @@ journal/bugs/a-leap-cut-orders-short.md
 
 import math
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import lru_cache
 from itertools import pairwise
 from typing import TYPE_CHECKING, NamedTuple
@@ -24,6 +24,7 @@ LEAST_LEAP_S = 3.0  # a grid process makes good a smaller lag tick by tick
 _SLACK_TICKS = 10  # by which hosts may differ on one leap
 _DRIFT = 0.001  # between two machines' clocks, at most
 _SETTLING_STEPS = 10  # the first ticks that a host reads may have waited for it
+_MOST_GAPS = 32
 _MOST_LEAPS = 16  # of a zone, by one host
 _LEAP = struct.Struct("<II")
 
@@ -65,13 +66,41 @@ class Leaps:
 
     def __init__(self) -> None:
         self._by_zone: dict[int, frozenset[_Sighting]] = {}
+        self.own_hosts: Collection[int] = ()
+        self._gaps: list[tuple[int, int]] = []  # between the ticks that it has seen, from 0 on. Only those can hide one
+        self._tick = math.inf
+
+    def see(self, tick: int) -> bool:
+        """Whether that tick ends a gap. Then the statements must be taken anew."""
+        last, self._tick = self._tick, tick
+        if tick < last:
+            self._gaps = [(0, tick)]
+        elif tick - last > LEAST_LEAP_S * TICKS_PER_S:
+            self._gaps.append((int(last), tick))
+            if len(self._gaps) > _MOST_GAPS:
+                self._gaps[:2] = [(0, self._gaps[1][1])]
+        else:
+            return False
+        return True
+
+    def _believed(self, statement: Statement) -> Iterator[_Sighting]:
+        """Another host may be stolen, or have been suspended. Ticks that this one has seen pass were not leapt over."""
+        for each in _sightings_in(statement.content):
+            if statement.host in self.own_hosts or not self._gaps:
+                yield each
+                continue
+            (from_tick, ticks), by_tick = each
+            for first, last in ((max(first, from_tick), min(last, by_tick)) for first, last in reversed(self._gaps)):
+                if (part := min(ticks, last - first)) > 0:
+                    ticks -= part
+                    yield _Sighting(Leap(first, part), last)
 
     def take(self, statements: Iterable[Statement], are_all: bool) -> set[int]:
         """Unless those `are_all` that stand, they add to the leaps that it has. Returns the zones with news."""
         stated = {zone: frozenset[_Sighting]() for zone in self._by_zone} if are_all else {}
         for each in statements:
             known = stated.get(each.subject, frozenset() if are_all else self._by_zone.get(each.subject, frozenset()))
-            stated[each.subject] = known.union(_sightings_in(each.content))
+            stated[each.subject] = known.union(self._believed(each))
         changed = {zone for zone, sightings in stated.items() if _placed(sightings) != self.of(zone)}
         self._by_zone |= stated
         return changed
