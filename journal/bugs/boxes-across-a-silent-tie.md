@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 |---|---|---|
 | The first box of a zone, on a section that had been transferred, missed its feeder's pause | `install` asked only the box's own zone for the switches' states | It asks the boxes of every zone on the box's map |
-| The first box of a paused zone was probed and commanded | Only boxes that had been switched into the zone held the pause, and `install` did not ask them | It asks them too |
+| The first box of a paused zone was probed and commanded | Only boxes that had been switched into the zone held the pause, and neither `install` nor `orders` asked them | Both ask them too |
 | A box that was switched onto a paused feeder went on commanding | It could learn the new zone's orders only by radio | `switch` hands them over, or names the box and exits with 3 |
 | A box with no neighbor was down during `switch`, and missed later pauses | `switch` counted only disks | It names a silent box that no radio reaches, as an order does, and exits with 3 |
 

@@ -1,4 +1,4 @@
-# Seven faults of the gateway and the control room
+# Eight faults of the gateway, the alerts and the control room
 
 **Found by** a tester, on real processes. `tests/gateway/test_slow_and_partial_polls.py` has the tests, unless a row names another.
 
@@ -11,3 +11,4 @@
 | While a poll hung for 23 s, MQTT and DNP3's events stood as good | Old figures expired, but were published only after a poll | It publishes during a slow poll too |
 | Through one box, the utility's limit came back 60 s after a person had resumed it | The gateway ignored the figures there, since they are often late | It goes by those that are good: 6 s in one run |
 | The page's Pause was refused after `rotate-keys` | It read its key once | It follows the folder's files as the gateway does. `tests/web/test_room_truths.py` |
+| A spell of 12 s was logged, but often raised no alert | The gauge was over 10 s only between two scrapes | A long spell stays in `recent_spell_seconds` for 30 s. `tests/endless/test_sight.py` |

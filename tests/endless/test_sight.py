@@ -69,6 +69,7 @@ def test_the_figures_of_the_zones_agree_with_the_audit(caplog):
     assert min(map(total, ("out_of_band_seconds_total", "curtailed_kwh_total", "airtime_seconds_total"))) > 0.1
     events = [record.event for record in caplog.records if record.fields["zone"] == "F01"]
     assert events == ["long_spell", "spell_ended"]
+    assert watch.zones["F01"]["spell_seconds"] == 0 and watch.zones["F01"]["recent_spell_seconds"] > 20
 
 
 @needs_prometheus

@@ -50,6 +50,12 @@ def test_so_does_one_that_is_switched_onto_a_paused_feeder(mesh):
     assert_paused(mesh, "d2")
 
 
+def test_the_pause_of_a_zone_that_has_only_guests_is_listed(mesh):
+    install(mesh, 2)
+    ask(mesh, *TRANSFER, PAUSE)
+    assert '"crew"' in mesh.says("orders", "--timeout", 120, folder=mesh.theirs.path)[1]
+
+
 def test_a_switching_names_a_silent_box_that_nobody_can_tell(mesh):
     install(mesh, 0, 2, 4, 5)
     mesh.switch_off(2)

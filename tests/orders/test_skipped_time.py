@@ -15,7 +15,8 @@ from fairvolt.cluster.grid_process.leap_guard import LeapGuard
 from fairvolt.cluster.grid_process.main import GridProcess
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.undone_orders import note_leap
-from fairvolt.control.orders.leaps import Leap, LeapWatch, state_leap
+from fairvolt.control.orders.leaps import Leap, Leaps, LeapWatch, state_leap
+from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.record import layout
 from fairvolt.record.limits import note_limits
 from fairvolt.record.read import Record
@@ -28,7 +29,7 @@ LENGTHS = {"endless": {}, "over": {"for_s": 3}, "cut short": {"for_s": 30}}
 
 @pytest.mark.parametrize(
     ("others", "away_s", "before_host", "shown"),
-    [([1], 40, 0, []), ([1], 40, 1, [0]), ([1], 2, 0, [0, 1]), ([], 40, 0, [0, 1])],
+    [([1], 40, 0, []), ([1], 40, 1, [0]), ([1], 2, 0, [0, 1]), ([], 40, 0, [])],
     ids=["back", "frozen in mid-step", "only late", "alone"],
 )
 def test_no_host_is_shown_a_tick_that_is_about_to_be_left_behind(others, away_s, before_host, shown):
@@ -123,6 +124,22 @@ def test_a_tick_that_was_held_up_is_followed_by_no_leap():
     steps = [*((tick, tick / 10) for tick in range(20)), (25, 60.0), (601, 60.1), (602, 60.2)]
     assert not any(watch.leap_at(*step) for step in steps)
     assert watch.leap_at(1003, 60.3) == (602, 400)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_leap_counts_once_however_long_some_hosts_had_no_ticks_around_it(seed):
+    rng, (leap_at, ticks) = np.random.default_rng(seed), (5000, 460)
+    store, statements = MagicMock(), []
+    store.stated.return_value = None
+    store.state = lambda _, zone, __, content: statements.append(SimpleNamespace(subject=zone, content=content))
+    for before, after in [*[(0, 0)] * (seed % 2), *rng.integers(0, 900, (3, 2)).tolist()]:
+        watch = LeapWatch()
+        for tick in range(leap_at - before - 20, leap_at - before):
+            watch.leap_at(tick, tick / 10)
+        leap = watch.leap_at(tick := leap_at + ticks + after, (leap_at + after) / 10)
+        state_leap(store, 0, leap, tick)
+    (leaps := Leaps()).take(statements, are_all=True)
+    assert leaps.ticks_since(Order(0, 1, OrderKind.PAUSE, 0, 100, 9000)) == pytest.approx(ticks, abs=10)
 
 
 def test_the_record_is_told_for_how_long_the_pause_goes_on(tmp_path, monkeypatch):

@@ -67,7 +67,7 @@ OF_ZONES = {
     "out_of_band_seconds_total": "The time that those have done so, added up.",
     "out_of_band_untimed": "Devices out of band whose excursion began unseen, so that it may be of any length.",
     "spell_seconds": "The longest excursion out of band that has not ended.",
-    "recent_spell_seconds": "At an entry box, the longest excursion since it last asked the boxes.",
+    "recent_spell_seconds": "A long excursion that has just ended. At an entry box, the longest since it last asked.",
     "failing_disks": "At an entry box, the boxes whose disk has failed a write in the last 10 minutes.",
     "ratios": "The ratios of the measured devices, added up.",
     "stored_kwh": "The energy in its batteries.",

@@ -17,6 +17,7 @@ LONG_SPELL_S = 10.0
 _EVERY_S = 1.0
 _LONGEST_GAP_S = 3.0  # nothing is known of more time than this between two looks
 _AIR_RECALL_S = 10.0
+_SPELL_RECALL_S = 30.0  # so that a scrape sees a long spell which began and ended since the last
 _NAMED = 5
 _TOTALS = [name for name in FIGURES.names or () if name.endswith("_total")]
 _LASTING = {"devices", "spell_seconds", *_TOTALS}
@@ -62,14 +63,18 @@ class ZoneWatch:
         self._look = _Look(np.zeros(0, np.uint32), blank_figures(0), np.zeros(0), np.zeros(0, bool))
         self._follow_zones()
         self._long: dict[int, float] = {}  # by zone
+        self._ended: dict[int, tuple[float, float]] = {}  # the length of each one's recent long spell, and its end
         self.tend(0.0)
         self._looked_s = -np.inf
 
     @property
     def zones(self) -> dict[str, dict[str, float]]:
         """A host follows hundreds of zones, so their figures get names only when somebody asks."""
-        look = self._look
-        return {self._name(number): look.of_zone(at) for at, number in enumerate(look.numbers.tolist())}
+        ended, look = self._ended, self._look
+        zones = {number: look.of_zone(at) for at, number in enumerate(look.numbers.tolist())}
+        for number, (lasted_s, _) in ended.items():
+            zones[number]["recent_spell_seconds"] = max(lasted_s, zones[number].get("spell_seconds", 0))
+        return {self._name(number): figures for number, figures in zones.items()}
 
     def figures(self) -> dict[str, dict[str, float]]:
         """If the control loop hangs, these show no device as measured."""
@@ -118,9 +123,12 @@ class ZoneWatch:
         is_long = look.figures["spell_seconds"] > LONG_SPELL_S
         for at in np.flatnonzero(is_long).tolist():
             self._warn(look.numbers.item(at), look.of_zone(at), self._places == at)
+        ended = {zone: each for zone, each in self._ended.items() if self._looked_s < each[1] + _SPELL_RECALL_S}
         for zone in sorted(self._long.keys() - look.numbers[is_long].tolist()):
             measured = int(look.figures["measured"][look.numbers.searchsorted(zone)])
-            log("spell_ended", zone=self._name(zone), lasted_s=round(self._long.pop(zone)), measured=measured)
+            ended[zone] = self._long.pop(zone), self._looked_s
+            log("spell_ended", zone=self._name(zone), lasted_s=round(ended[zone][0]), measured=measured)
+        self._ended = ended
 
     def _warn(self, zone: int, figures: dict[str, float], is_in_zone: Array) -> None:
         if zone not in self._long:

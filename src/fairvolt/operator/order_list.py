@@ -104,12 +104,18 @@ def described_orders(client: Client, views: Mapping[str, ZoneView]) -> list[Json
 
 
 def _relays_of_small_zones(client: Client, zones: Mapping[str, Zone]) -> dict[str, set[int]]:
-    """One or two boxes may all be on empty disks. Their neighbors then have the orders."""
+    """One or two boxes may all be on empty disks. Their neighbors then have the orders.
+
+    The orders of a zone with no box yet are on those that a switching has put there.
+    """
     small = {name: zone.hosts for name, zone in zones.items() if client.has_agents and len(zone.hosts) <= OTHER_COPIES}
     if not small:
         return {}
     neighbors_of = client.roster.neighbors_of
-    return {name: {each for box in own for each in neighbors_of(box) or ()} - {*own} for name, own in small.items()}
+    return {
+        name: {each for box in own for each in neighbors_of(box) or ()} - {*own} if own else {*client.hosts}
+        for name, own in small.items()
+    }
 
 
 def _needs_history(view: ZoneView) -> bool:

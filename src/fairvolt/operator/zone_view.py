@@ -77,6 +77,8 @@ class ZoneView:
             return lacks_a_cell or any(len({*cell} - stores) > most_silent(len(cell)) for cell in cells)
         states = [state for reply in told for state in reply.get("devices", ()) if state["running"]]
         if not (states or self.zone.hosts):  # any machine may have been switched into it
+            if any(AS_RELAY in reply for reply in self.replies):  # or one dead box would make all unbuilt zones unsure
+                return may_hide_copies(len(self.replies) - len(told))
             return len(told) < len(self.replies)
         silent = len({*self.zone.hosts} - {state["host"] for state in states})
         return may_hide_copies(silent) or counted_disks(states, self.zone.hosts)["status"] == "retry"
@@ -114,7 +116,7 @@ class ZoneView:
         heard = self._replies_of(Standing.HEARD, Standing.STORE_ONLY)
         told = sum("signed" in reply and AS_RELAY not in reply for reply in heard)
         asked = sum(AS_RELAY not in reply for reply in self.replies)
-        return told / max(asked, len(self.zone.hosts)) if self.timed else 0
+        return told / max(asked, len(self.zone.hosts), 1) if self.timed else 0
 
     def _replies_of(self, *standings: Standing) -> list[Json]:
         return [reply for reply, own in zip(self.replies, self._standings, strict=True) if own in standings]

@@ -596,15 +596,16 @@ class GridProcess:
         return skips
 
     def _beat_tick(self, tick: int) -> int:
-        """The tick to skip to. It is no later than `tick`, unless that is far behind the other grid processes."""
-        if not (self._others and self._may_skip) or (lag_s := self._lag_s(tick)) <= _MOST_LAG_S:
+        """The tick to skip to. It is no later than `tick`, unless that is far behind the beat."""
+        if not self._may_skip or (lag_s := self._lag_s(tick)) <= _MOST_LAG_S:
             return tick
         beat_tick = min(tick + int(lag_s / TICK_S), self._scenario.ticks - 1)
         return beat_tick - beat_tick % TICKS_PER_S
 
     def _lag_s(self, tick: int) -> float:
-        """How far this tick is behind the other grid processes. Of one that has died since, only the hosts know."""
-        return max(time.monotonic() - self._pace.due_s(tick), (self._recollection.inverters.hosts_tick - tick) * TICK_S)
+        """How far this tick is behind the beat. Of another process that has died since, only the hosts know."""
+        hosts_tick = self._recollection.inverters.hosts_tick if self._others else tick
+        return max(time.monotonic() - self._pace.due_s(tick), (hosts_tick - tick) * TICK_S)
 
     def _add_event(self, line: bytes) -> None:
         self._event_number += 1
