@@ -4,16 +4,21 @@ import socket
 import time
 from collections import Counter
 from contextlib import ExitStack, closing
+from itertools import permutations
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from rigs.processes.credentials import AUTHORITY, credential_of, keyring_of
+from rigs.processes.real_cluster import until
 
 from fairvolt.control.frames import Mail
 from fairvolt.control.registry.transport import Message, MessageType, Transport, speaks_for_another
-from fairvolt.keys import links
+from fairvolt.host.api_gate import judge
+from fairvolt.host.api_messages import REQUESTS_PATH
+from fairvolt.keys import links, waking
 from fairvolt.keys.authority import Authority
+from fairvolt.keys.badge import Right
 from fairvolt.keys.revocations import MOST_EXCEPTIONS, Revocations
 from fairvolt.wire import broadcast, cast_keys
 from fairvolt.wire.addresses import LOOPBACK, grid_number, loopback_addresses
@@ -103,6 +108,36 @@ def test_links_outlast_a_new_credential_and_end_with_a_revocation():
         with socket.socket(type=socket.SOCK_DGRAM) as tap:
             tap.sendto(Seals(2, keyrings[2]).introduction(0, 1), addresses[0])
         assert heard_by_first({1}) == {1} and ends[0].counts["revoked"]
+
+
+def test_a_machine_that_has_stood_still_takes_no_change_until_it_has_asked_for_revocations(monkeypatch):
+    addresses, keyrings = loopback_addresses(3, 0).hosts, [keyring_of(number) for number in range(3)]
+    clock, ann = SimpleNamespace(now_s=0, monotonic=time.monotonic), AUTHORITY.token("ann", Right.CHANGE, 1).badge
+    clock.time = lambda: clock.now_s
+    monkeypatch.setattr(waking, "time", clock)
+    request = SimpleNamespace(is_secure=True, body=b"{}", path=REQUESTS_PATH)
+    with ExitStack() as held:
+        ends = [held.enter_context(closing(Endpoint(n, addresses[n], keyrings[n]))) for n in range(3)]
+        for number, other in permutations(range(3), 2):
+            ends[number].add_peer(other, addresses[other], {})
+
+        def code_after_a_turn(*running):
+            for end in running:
+                end.greet_silent()
+                end.receive(0.01)
+            return judge(request, keyrings[0], bearer=ann).code
+
+        until(lambda: code_after_a_turn(*ends) == 200)
+        for number in (1, 2):  # these wait for it, and are then out of date
+            ends[number]._introduce(ends[number]._peers[0], addresses[0])
+        monkeypatch.setattr(Endpoint, "greet_silent", lambda end: None)
+        for keyring in keyrings[1:]:
+            keyring.take_revocations(AUTHORITY.signed(Revocations().without([ann.holder])))
+        clock.now_s = 8
+        assert [code_after_a_turn(), code_after_a_turn(ends[0]), code_after_a_turn(ends[0])] == [503] * 3
+        codes = []
+        until(lambda: codes.append(code_after_a_turn(*ends)) or (401 in codes and keyrings[0].waking.is_sure))
+        assert 200 not in codes
 
 
 @pytest.mark.parametrize("told", ["host", "grid"])

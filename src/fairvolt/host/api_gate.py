@@ -34,6 +34,8 @@ from fairvolt.serving import HttpRequest
 
 _NO_TOKEN = "send the cluster's token as `Authorization: Bearer TOKEN`"
 _NOT_CAUGHT_UP = "since it started, too few of its peers have told it which tokens are revoked"
+_HAS_STOOD_STILL = "it has stood still, and too few of its peers have since told it which tokens are revoked"
+_WAKING_S = 1.0
 # These need no current revocations. The operator has signed keys and orders, and has put a handover into the
 # folder. A release is always safe.
 _NEVER_HELD_UP = KEYS_PATH, ORDERS_PATH, HANDOVER_PATH, RELEASE_PATH
@@ -55,7 +57,7 @@ def judge(
     """`zone_of` knows the devices of a host or a box. A `bearer` has signed the request, in place of a token."""
     if not (request.is_secure or is_local(request)):
         return Entry(None, HTTPStatus.FORBIDDEN, "use https, and change any token that you sent without it")
-    own = keys.credential
+    own, is_awake = keys.credential, keys.waking.is_sure
     try:
         badge = bearer or bearer_of(
             request.token, own.trusted, own.name, keys.serials | {keys.revocations.least(own.number)}
@@ -84,8 +86,14 @@ def judge(
     # A machine commands before it has caught up, so a crew must be able to stop it.
     needs_revocations = any(author_of(order) and not is_pause(order) for order in orders)
     briefs = request.path == SWITCHES_PATH and badge.serial == LAST_SERIAL  # no list can revoke operator-key
-    if not (only_reads or keys.has_caught_up or briefs or (request.path in _NEVER_HELD_UP and not needs_revocations)):
+    if only_reads or briefs or (request.path in _NEVER_HELD_UP and not needs_revocations):
+        return Entry(badge.name)
+    if not keys.has_caught_up:
         return Entry(badge.name, HTTPStatus.SERVICE_UNAVAILABLE, _NOT_CAUGHT_UP)
+    if not is_awake:
+        if not bearer and keys.waking.wait(_WAKING_S):
+            return judge(request, keys, zone_of)
+        return Entry(badge.name, HTTPStatus.SERVICE_UNAVAILABLE, _HAS_STOOD_STILL)
     return Entry(badge.name)
 
 

@@ -14,6 +14,7 @@ from fairvolt.keys.first_start import FirstStart
 from fairvolt.keys.frame_key import FrameKey
 from fairvolt.keys.revocations import revocations_in
 from fairvolt.keys.tls import server_context
+from fairvolt.keys.waking import Waking
 from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure, read_whole, set_aside, write_whole
 from fairvolt.store.quorums import are_enough_informants
@@ -31,6 +32,7 @@ class Keyring:
         self.peers: set[int] = set()  # numbers that it knows to be in use
         self.linked: set[int] = set()  # its peers in this start
         self.consulted: set[int] = set()  # the peers that have proved to be alive, and whose revocations it has
+        self.waking = Waking()
         self.edition: dict[str, object] = {}  # of a host's or a grid process's folder
         self.installation: dict[str, object] = {}  # a box's: whether it waits for a `first_start`, and its witnesses
         self.first_start: FirstStart | None = None
