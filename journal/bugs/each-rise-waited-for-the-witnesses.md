@@ -14,3 +14,5 @@ A timed limit raises `WMax` only to itself, and never lowers it.
 **Left.** A rise by `n` steps needs `n` writes where no command is safe. Fewer would pass the ramp. A dead box leaves the highest timed limit, and not the standing one.
 
 **Tests.** `tests/agent/test_lasting_limits.py` and `tests/agent/test_power_cap.py`.
+
+**Measured** once on three real boxes, at 0.1 kW/s: the end of the derating took 40 s where the ramp needs 36, with at most 200 W in any 2 s, and 38 writes. With both witnesses killed, a derated roof followed a higher limit.

@@ -124,7 +124,7 @@ class AgentNode(HostedNode):
         if not (poll and self.core.orders.public_key):
             return True
         if self._driver.standby.power_cap.holds_limit and not (self._has_heard_limits or facts.changed):
-            self._has_heard_limits = poll.has_caught_up(int(self.fleet.settings["zone"][0]))
+            self._has_heard_limits = poll.has_all_on_offer(int(self.fleet.settings["zone"][0]))
         return self._has_heard_limits
 
     def submit(self, request: Request) -> None:

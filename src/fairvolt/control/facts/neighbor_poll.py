@@ -1,6 +1,7 @@
 """A box asks its radio neighbors which orders they hold, and what their clocks say."""
 
 import struct
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -14,13 +15,16 @@ _QUESTION = struct.Struct("<cHI")  # a zone, and the number of the round
 _ANSWER = struct.Struct("<cHI?Id")  # then whether it follows that zone, a digest of those orders, and its clock
 _FIRST_GAP_TICKS, _LONGEST_GAP_TICKS = 5, 100
 _ROUTINE_TICKS = 30
+_FRUITLESS_EXCHANGES = 20
 
 
 @dataclass
 class _Round:
     number: int
     digests: dict[int, int | None] = field(default_factory=dict)  # by neighbor; None if it does not follow the zone
+    exchanges: Counter[tuple[int, int | None, int]] = field(default_factory=Counter)  # by neighbor and both digests
     is_over: bool = False
+    is_exhausted: bool = False
     due_tick: int = 0
     gap_ticks: int = _FIRST_GAP_TICKS
 
@@ -41,6 +45,10 @@ class NeighborPoll:
         if zone not in self._rounds:
             self.ask([zone])
         return self._rounds[zone].is_over and self._knows_clocks
+
+    def has_all_on_offer(self, zone: int) -> bool:
+        """Or those that differ have answered many times, and given it nothing. Earlier releases keep spent orders."""
+        return self.has_caught_up(zone) or self._rounds[zone].is_exhausted
 
     def forget(self) -> None:
         """What it has been told no longer shows that it has caught up."""
@@ -80,6 +88,11 @@ class NeighborPoll:
         agreeing = [*round_.digests.values()].count(own)
         self._knows_clocks = len(self._leads_s) >= min(2, len(neighbors))  # which outvote one that is wrong
         round_.is_over = self._knows_clocks and not differing and (not silent or agreeing > silent)
+        pairs = [(neighbor, round_.digests[neighbor], own) for neighbor in differing]
+        round_.exchanges = Counter({key: count for key, count in round_.exchanges.items() if key[2] == own})
+        round_.exchanges.update(pairs)
+        is_fruitless = all(round_.exchanges[pair] > _FRUITLESS_EXCHANGES for pair in pairs)
+        round_.is_exhausted = bool(pairs) and is_fruitless and agreeing + len(pairs) > silent
         for neighbor in differing:
             self._facts.compare_with(self._device, neighbor, zone)
             del round_.digests[neighbor]
