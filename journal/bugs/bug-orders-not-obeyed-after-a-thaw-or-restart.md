@@ -19,3 +19,6 @@ On 59 fresh seeds of the same generator, `order not obeyed` fell from one seed t
 **Cost.** One round of questions among the hosts at each thaw of a simulated controller.
 
 **Tests.** `test_a_controller_that_thaws_fetches_the_opt_out_that_it_missed_though_its_rule_has_a_radio`, `test_a_quick_restart_goes_on_ramping_down_though_its_output_lags`, and the expected failure after that.
+
+**A later attempt for a roof (K30), not kept.** Where the sun is within a step of 0, no curtailment can hold more than that back, so an idled start commanded 0 kW at once. A curtailment of 3.6 kW then ended 0.3 s after the crash, where it had stood for 2 s.
+But with the sun back 0.3 to 1 s after the crash, the audit found safety broken in 4 of 9 runs with quick inverters. To wait in the dark holds nothing back. `orders/test_restart_in_the_dark.py` is the expected failure.
