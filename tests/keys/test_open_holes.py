@@ -5,12 +5,21 @@ from contextlib import ExitStack, closing
 import pytest
 from keys.test_links import Street
 from known_faults import assert_mended, still_broken
-from rigs.processes.credentials import keyring_of
+from rigs.drills.hosts import village
+from rigs.processes.credentials import AUTHORITY, keyring_of
 from rigs.processes.real_cluster import until
 
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.node import Node
+from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry
+from fairvolt.control.rules import find_rule
+from fairvolt.host.order_authors import admit_authors
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import Right
+from fairvolt.keys.revocations import Revocations
+from fairvolt.keys.scope import Scope
+from fairvolt.keys.signer import Signer
 from fairvolt.wire.addresses import loopback_addresses
 from fairvolt.wire.broadcast import Cargo
 from fairvolt.wire.endpoint import Endpoint
@@ -62,3 +71,14 @@ def test_no_single_neighbor_stops_a_box_as_if_that_was_replaced():
     street.run(30)
     street.settle()
     assert_mended(street.serving[0] is box, box.node.registry.recovery.delay)
+
+
+@still_broken("whether an order is admitted never changes, or a box on an empty disk could not get its pause back")
+def test_a_neighbor_cannot_pass_on_a_new_order_of_a_revoked_key():
+    ann = AUTHORITY.token("ann", Right.CHANGE, 1, Scope.of(["pause"]))
+    keyring = keyring_of(0, "agent", revocations=Revocations().without([ann.badge.holder]))
+    node = Node(commission(village(12)), find_rule("none"))
+    node.orders.public_key = AUTHORITY.public_key
+    admit_authors(node, keyring)
+    node.facts.give([0], pause := Signer.of(ann).signed(Order(0, 1, OrderKind.PAUSE, 0, 1).fact()), teller=1)
+    assert_mended(pause not in node.facts.held_by(0).values(), pause)

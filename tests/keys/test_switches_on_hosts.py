@@ -160,6 +160,13 @@ def test_a_state_outlasts_a_rolling_upgrade_and_then_a_revocation(order, upgrade
         assert cell.revoke() == {True}
 
 
+@pytest.mark.parametrize("sign", [lambda fact: fact, lambda fact: signed_state(fact, keyring_of(1).credential.api)])
+def test_a_host_relays_the_state_of_a_switch_that_is_on_no_map_of_its_own(sign):
+    facts = Cell().hosts[0][0].facts
+    facts.give([0], foreign := sign(state(True, 5)._replace(subject=7)), teller=1)
+    assert facts.held_by(0)[foreign.key] == foreign
+
+
 def test_what_a_drained_host_had_heard_outlasts_its_revocation():
     cell = Cell()
     cell.tell(THIEF, True, 5)

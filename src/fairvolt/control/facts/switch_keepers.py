@@ -143,8 +143,14 @@ class HostKeeper(_Keeper, SwitchFilter):
     def is_displaced(self, fact: Fact) -> bool:
         if not (stored := self._store.stored_under(fact)) or stored <= fact or self._counts(stored):
             return False
-        # A host with no map of that switch can judge only a person's word.
+        # A host with no map of that switch cannot tell whether an unsigned state counts.
         return fact.subject in self._speakers or bool((word := word_in(fact)) and word.grade == Grade.PERSON)
+
+    def _vouched(self, fact: Fact, held: Fact | None, is_first_hand: bool) -> Fact | None:
+        """Nobody would take a mere relay's word for an unsigned state, so that passes it on as it is."""
+        if fact.subject not in self._speakers and not is_signed_state(fact):
+            return fact
+        return super()._vouched(fact, held, is_first_hand)
 
     def _inherit(self) -> None:
         """Whoever signed what an earlier release stored may be gone one day, so each host that has it signs too."""
@@ -191,13 +197,13 @@ class HostKeeper(_Keeper, SwitchFilter):
     def _counts(self, fact: Fact) -> bool:
         if (author := self._signatory.author(fact)) is None or not (word := word_in(fact)):
             return False
-        speakers = self._speakers.get(fact.subject, _NOBODY)
-        is_speaker = author in speakers.present or author in speakers.former
+        speakers = self._speakers.get(fact.subject)  # with no map of that switch, its controllers only relay the state
+        is_speaker = not speakers or author in speakers.present or author in speakers.former
         return is_speaker or word.grade == Grade.PERSON or word.fact() in self._words.on(fact.subject)
 
     def _takes_unsigned(self, fact: Fact) -> bool:
         """Only while a host that may speak of that switch has never signed."""
-        speakers = self._speakers.get(fact.subject, _NOBODY).present
+        speakers = self._speakers[fact.subject].present
         return not all(map(self._signs, speakers))
 
     def _signs(self, host: int) -> bool:
