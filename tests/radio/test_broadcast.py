@@ -11,6 +11,7 @@ from rigs.processes.credentials import AUTHORITY, keyring_of
 
 from fairvolt.control.facts.fact import Fact, FactKind
 from fairvolt.errors import InputError
+from fairvolt.keys import waking
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.revocations import Revocations
 from fairvolt.keys.switch_signer import MachineSignatory
@@ -26,7 +27,7 @@ class Network(ExitStack):
         super().__init__()
         self.address, self.now_s, self.error_s = (ip, loopback_addresses(1, 0).hosts[0][1]), 100.0, 0
         clock = SimpleNamespace(monotonic=lambda: self.now_s, time=lambda: 1.8e9 + self.now_s + self.error_s)
-        for module in (broadcast, cast_keys):
+        for module in (broadcast, cast_keys, waking):
             monkeypatch.setattr(module, "time", clock)
         self.tap = self.group()
 
@@ -212,3 +213,23 @@ def test_no_unsigned_state_of_a_switch_counts_while_a_revoked_box_has_a_frame_ke
     assert not counts_after(60)
     keyring.take_frame_key(AUTHORITY.frame_key(revoked))
     assert [counts_after(0), counts_after(29), counts_after(2)] == [False, False, True]
+
+
+def test_a_box_that_has_stood_still_is_unsure_until_it_has_the_revocations_of_its_neighbor(network):
+    a, b = boxes = network.box(0, [1]), network.box(1, [0])
+    own, theirs = (box._keys._keyring for box in boxes)
+
+    def is_sure_after(seconds):
+        for _ in range(2 * seconds):
+            own.waking.note_running()
+            a.receive(), b.receive()
+            network.now_s += 0.5
+        return own.waking.is_sure
+
+    assert is_sure_after(2)
+    theirs.take_revocations(revoked := AUTHORITY.signed(later := Revocations().without([9])))
+    theirs.take_frame_key(AUTHORITY.frame_key(later))
+    network.now_s += 8
+    assert not own.waking.is_sure and not is_sure_after(3)
+    own.take_revocations(revoked)  # as a fact
+    assert is_sure_after(10)

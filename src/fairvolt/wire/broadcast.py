@@ -136,7 +136,10 @@ class Broadcaster:
     def receive(self) -> list[Cast]:
         """Other boxes' frames, letters and news, each once. Call it often: it also greets."""
         self._keys.tend()
-        casts = [cast for data in self._group.receive(_DATAGRAMS_PER_TURN) if (cast := self._opened(data))]
+        arrived = self._group.receive(_DATAGRAMS_PER_TURN)
+        casts = [cast for data in arrived if (cast := self._opened(data))]
+        if len(arrived) < _DATAGRAMS_PER_TURN:
+            self._keys.ask_if_it_stood_still()
         self._greet()
         if self._keys.catch_up(self.heard_s):
             return casts

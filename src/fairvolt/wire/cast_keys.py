@@ -43,6 +43,7 @@ class CastKeys:
     def __init__(self, keyring: Keyring, neighbors: Collection[int]) -> None:
         self._keyring, self._neighbors = keyring, neighbors
         keyring.linked.update(neighbors)
+        keyring.waking.peers.update(neighbors)
         self._versions: dict[int, int] = {}  # of each neighbor's frame key, and so of its revocations
         self._links = Links(keyring, lambda secret: _Link(secret[:32], secret[32:]))
         self.for_frames, self._switch_s = self._latest.key, math.inf
@@ -86,6 +87,11 @@ class CastKeys:
             keyring.consulted.update(box for box in alive if self._versions.get(box, math.inf) <= known)
         return keyring.has_caught_up
 
+    def ask_if_it_stood_still(self) -> None:
+        """Once nothing is left unread."""
+        if asked := self._keyring.waking.to_ask():
+            self._wanted, self.owes_introduction = self._wanted | asked, True
+
     def note_trouble(self, box: int) -> None:
         """The two lack each other's keys. One that is revoked never gets them, so it is asked ever more seldom."""
         box = box if box in self._neighbors else _ANYONE
@@ -125,6 +131,8 @@ class CastKeys:
         if self._links.meet(badge, box, heard_s):
             self._forget_trouble(box)
         own, self._versions[box] = self._links.credential, version
+        if version <= own.revocations.version:
+            self._keyring.waking.note_told(box)
         if own.number in grants:
             with suppress(InvalidUnwrap):
                 plain = aes_key_unwrap_with_padding(self._links.of[box].for_wrapping, grants[own.number])
