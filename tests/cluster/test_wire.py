@@ -209,6 +209,16 @@ def test_a_train_that_the_kernel_has_not_joined_is_judged_once(monkeypatch):
         assert [train.length for train in receiver.receive(5) if train.tick == 7] == [9]
 
 
+def test_two_greetings_in_a_row_are_not_read_as_one(pair):
+    sender, receiver = pair.ends
+    sender.generations.greeting = lambda _: (1).to_bytes(4, "little")  # 0.4.0 leaves out trailing zeros
+    for _ in range(2):
+        sender._say_hello(sender._peers[1])
+    pair.talk()
+    assert (receiver.generations.of(0), receiver.generations.latest_placement) == (1, 0)
+    assert not receiver.counts["other_version"]
+
+
 def test_rows_of_the_wrong_size_or_kind_are_dropped(pair):
     pair.ends[0].send(1, Kind.FRAMES, 1, np.zeros(5, np.uint8))
     pair.ends[0].send(1, Kind.ANSWERS, 1, numbered(1))

@@ -131,7 +131,7 @@ def test_a_leap_counts_once_however_long_some_hosts_had_no_ticks_around_it(seed)
     rng, (leap_at, ticks) = np.random.default_rng(seed), (5000, 460)
     store, statements = MagicMock(), []
     store.stated.return_value = None
-    store.state = lambda _, zone, __, content: statements.append(SimpleNamespace(subject=zone, content=content))
+    store.state = lambda _, zone, __, content: statements.append(SimpleNamespace(host=0, subject=zone, content=content))
     for before, after in [*[(0, 0)] * (seed % 2), *rng.integers(0, 900, (3, 2)).tolist()]:
         watch = LeapWatch()
         for tick in range(leap_at - before - 20, leap_at - before):
