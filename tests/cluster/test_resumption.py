@@ -36,7 +36,8 @@ def test_it_keeps_its_share_while_no_plan_reaches_it():
 @kernel
 def holds(resumption, seen, ratio, why, alone):
     kvar, passed_s = np.float32(2 * ratio), np.float32(0.1)
-    return resumption[0].may_hold() and resumption[0].holds(kvar, kvar / 2, why, True, alone, seen[0], passed_s)
+    power = np.float32(0), kvar
+    return resumption[0].may_hold() and resumption[0].holds(power, kvar / 2, why, True, alone, seen[0], passed_s)
 
 
 def commanded_kvar(steps, ratio, why, v_pu=0.97):
@@ -135,3 +136,17 @@ def test_a_rule_is_told_the_ratio_that_is_held(ratio):
     for tick in range(2):
         controllers.step(np.full(1, tick / 10), measured, yes, standing, Delivery.nothing(1, controllers.frame_type))
     assert views == [None, pytest.approx([ratio])]
+
+
+@kernel
+def holds_its_spill(resumption, seen, kw, kvar, why):
+    power = np.float32(kw), np.float32(kvar)
+    return resumption[0].holds(power, np.float32(-1), why, True, False, seen[0], np.float32(0.1))
+
+
+@pytest.mark.parametrize(("kw", "kvar", "held"), [(0, -1.000001, True), (-1, -1, True), (-3, -1, False)])
+def test_with_all_its_vars_only_a_deeper_spill_ends_the_hold(kw, kvar, held):
+    resumption, measured = Resumption(1), np.zeros(1, MEASUREMENT)
+    measured["cmd_kw"], measured["cmd_kvar"], measured["v_pu"] = -2, -1, 1.048
+    resumption.start(blank_settings(1))
+    assert holds_its_spill(resumption, as_lanes(measured), float(kw), float(kvar), int(Why.DROOP)) == held

@@ -85,11 +85,25 @@ def test_once_settled_the_fallback_ignores_small_moves_but_not_large_ones():
     assert bench.hold(1.0495, 5, hearing=False)[0] == pytest.approx(-1) and bench.hold(1.01, 10, hearing=False)[0] == 0
 
 
-def test_a_lapse_changes_nothing_unless_the_ratio_pushes_its_bus_away():
+def test_among_paced_beacons_a_lapse_changes_nothing_unless_the_ratio_pushes_its_bus_away():
     for v_pu, expected in ((0.99, 0.8), (1.01, 0)):
-        bench = Bench()
+        bench = Bench(beacon_gap_s=1)
         bench.hold(v_pu, 5, common=0.8)
         assert bench.hold(v_pu, 2.1, common=0.8, hearing=False)[0] == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("v_pu", "common", "way"), [(0.99, 0.8, -1), (0.955, 0.3, 1), (1.02, -1.5, 1), (0.98, 1.5, -1)]
+)
+def test_from_2_s_into_a_silence_it_heads_for_its_curve_but_is_fair_after_a_brief_one(v_pu, common, way):
+    bench = Bench()
+    bench.hold(v_pu, 5, common)
+    moved = [way * (bench.hold(v_pu, seconds, common, hearing=False)[0] - common) for seconds in (1.9, 0.2, 0.2, 1.2)]
+    assert abs(moved[0]) < 1e-6 < moved[1] < moved[2] < 0.04 and moved[3] > 0.1
+
+
+def test_a_brief_silence_of_an_idle_zone_moves_nothing_but_a_pressed_bus():
+    assert Bench().hold(1.04, 3.5, hearing=False)[0] == 0 > Bench().hold(1.052, 3, hearing=False)[0]
 
 
 @pytest.mark.parametrize("option", ["guard_pu=-5", "release_share=2", "period_s=0", "sure_shock_pu=1"])

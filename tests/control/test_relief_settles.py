@@ -52,13 +52,19 @@ def test_a_deaf_roof_behind_a_full_transformer_leaves_the_others_fair(tmp_path):
     assert_kept(run.summary, "fairness: unfair", "harm: needless curtailment", most=660)
 
 
-@pytest.mark.parametrize(
-    ("seed", "at_s"),
-    [(202, 102), (203, 40), pytest.param(206, 10, marks=still_broken("roofs that rest at the limit move late"))],
-)
+@pytest.mark.parametrize(("seed", "at_s"), [(202, 102), (203, 40), (206, 10)])
 def test_a_silent_road_holds_still_and_overloads_nothing(tmp_path, seed, at_s):
     run = play(road(tmp_path, seed), 180, [{"at_s": at_s, "kind": "silence"}], hosts=1)
-    assert_kept(run.summary, "fallback: oscillates", most=3)
+    assert_kept(run.summary)
+
+
+@pytest.mark.parametrize("seed", [20003, 20010])
+def test_short_outages_take_no_vars_from_a_road_that_spills_for_them(tmp_path, seed):
+    world = road(tmp_path, seed)
+    world = replace(world, source_pu=min(world.source_pu + 0.012, 1.046))
+    outages = [{"at_s": at_s, "kind": kind} for at_s, kind in ((140, "silence"), (151, "heal"))]
+    run = play(world, 170, outages, hosts=1, every_ticks=10)[135:]
+    assert run.ratio[0].min() < -1.1 and run.in_band and run.ratio.min() > -1.4
 
 
 @pytest.mark.parametrize("most_spill", [1, 0.1, 0.05])

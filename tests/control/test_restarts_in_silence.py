@@ -1,7 +1,7 @@
 """A zone that has long been silent and still, when some of its controllers restart."""
 
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from rigs.runs.zone_runs import EVENING, MILD, needing, play, zone
 
 
@@ -28,6 +28,5 @@ def test_it_still_follows_the_weather_afterwards(ratio, to):
     assert_kept(restarting(ratio, "crash", 0.2, *turn, seconds=85))
 
 
-@still_broken("once its command has lapsed it begins its fallback anew, and moves for longer than an excuse lasts")
 def test_one_that_was_down_for_longer_is_still_again_within_its_excuse():
-    assert_kept(restarting(-0.5, "crash", 5), "fallback: oscillates")
+    assert_kept(restarting(-0.5, "crash", 5))

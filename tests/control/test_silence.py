@@ -5,6 +5,8 @@ from known_faults import assert_kept, assert_mended, still_broken
 from rigs.grids.member_feeders import SLOW
 from rigs.runs.zone_runs import device_at, needing, play, turning_mild, zone
 
+from fairvolt.scenario.earshot import with_channel
+
 
 @pytest.mark.parametrize("need", [0.9, -0.9])
 def test_a_silent_device_holds_still_while_its_neighbors_let_go(need):
@@ -98,12 +100,25 @@ def test_a_silent_zone_of_slow_inverters_ends_a_spill_after_a_large_relief():
     assert_kept(play(world, 54, [{"at_s": 1, "kind": "silence"}, relief]).summary)
 
 
-@still_broken("so short a silence may be a lapse, through which it keeps its group's ratio")
-def test_a_controller_goes_by_its_own_voltage_from_2_s_into_a_silence():
-    run = play(needing(-0.5, zone(30)), 30, [{"at_s": 20, "kind": "silence"}])
+def left_after_s(world):
+    """When the device whose bus needs least leaves its group's ratio. The last frames take up to 0.5 s."""
+    run = play(world, 30, [{"at_s": 20, "kind": "silence"}])
     assert_kept(run.summary)
     silent = run[20:]
-    ratio = silent.ratio[:, silent.v_pu[0].argmin()]  # its own bus needs far less than the group gives
-    left_after_s = silent.t_s[abs(ratio - ratio[0]) > 0.05][0] - 20
-    assert left_after_s < 5
-    assert_mended(left_after_s < 3, left_after_s)  # the last frames are under way for up to 0.5 s
+    ratio = silent.ratio[:, silent.v_pu[0].argmin()]
+    return silent.t_s[abs(ratio - ratio[0]) > 0.05][0] - 20
+
+
+def test_a_controller_goes_by_its_own_voltage_from_2_s_into_a_silence():
+    assert left_after_s(needing(-0.5, zone(30))) < 3
+
+
+def test_so_does_one_that_spills():
+    assert left_after_s(needing(-1.4, zone(30))) < 3.5
+
+
+@still_broken("two empty openings are routine there, so it keeps its group's ratio through them")
+def test_so_does_one_on_wi_sun():
+    after_s = left_after_s(with_channel(needing(-0.5, zone(30)), "wisun150"))
+    assert after_s < 5
+    assert_mended(after_s < 3, after_s)

@@ -201,7 +201,7 @@ def _is_held_back(device: Device, memory: Memory) -> bool:
 @inlined
 def _hold_on(device: Device, memory: Memory, ratio: float, why: int) -> None:
     alone, seen = memory.silent_s > SILENCE_S, device.seen
-    if memory.resumption.holds(device.kvar, ratio, why, device.member, alone, seen, device.passed_s):
+    if memory.resumption.holds((device.kw, device.kvar), ratio, why, device.member, alone, seen, device.passed_s):
         device.kw, device.kvar = seen.cmd_kw, seen.cmd_kvar
     if device.member:
         device.kw, device.kvar = memory.resumption.with_own_curves(device.kw, device.kvar, seen, device.passed_s)

@@ -68,12 +68,21 @@ class Resumption(LaneState):
 
     @compiled
     def holds(
-        self, kvar: float, ratio: float, why: int, member: bool, alone: bool, seen: Measured, passed_s: float
+        self,
+        power: tuple[float, float],
+        ratio: float,
+        why: int,
+        member: bool,
+        alone: bool,
+        seen: Measured,
+        passed_s: float,
     ) -> bool:
         """Whether the command in force is to stand in place of what the rule wants, since it knows no better yet."""
-        held_kvar = seen.cmd_kvar
+        (kw, kvar), held_kvar = power, seen.cmd_kvar
         # What it does by its own voltage starts from nothing, so that counts only once it is more, or the other way.
-        overtaken = kvar * held_kvar < 0 or abs(kvar) > abs(held_kvar)
+        overtaken = kvar * held_kvar < 0 or abs(kvar) > abs(held_kvar) + _TINY
+        # With all its vars either way, only the kW can tell.
+        overtaken |= abs(kvar - held_kvar) <= _TINY and (kw - seen.cmd_kw) * np.sign(held_kvar) > _TINY
         harmful = alone and held_kvar * (1 - seen.v_pu) <= 0
         over = overtaken if why in _BY_OWN_VOLTAGE else ratio != 0
         over |= harmful or (seen.cmd_kw == 0 and held_kvar == 0)

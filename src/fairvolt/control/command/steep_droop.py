@@ -93,7 +93,8 @@ class Droop(LaneState):
     @inlined
     def _stand_by(self, view: LaneView) -> None:
         self._voltage.take(self.reading)
-        self._voltage.strain_pu[LOW] = self._far_end.cover(self.reading.strain_pu[LOW], self.reading, view)
+        low_pu = self.reading.strain_pu[LOW]
+        self._voltage.strain_pu[LOW] = self._far_end.cover(low_pu, self.reading, view, self._common)
         self._fallback.stand_by(view)
 
     @inlined

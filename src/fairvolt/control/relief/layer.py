@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt import chance
 from fairvolt.control.batch.rows import RowState
+from fairvolt.control.command.droop import SILENCE_S
 from fairvolt.control.frames import Mail
 from fairvolt.control.relief.bars import ABSORBING, KW, Barred, are_wider, withheld_vars
 from fairvolt.control.relief.duties import Duties
@@ -166,7 +167,10 @@ class Relief:
         if len(at := np.flatnonzero(table.has_no_meter[duties] | (alone > 0))):
             seen = self._seen(estimating := duties[at], batch)
             case, is_unmetered = table.estimated(estimating, seen, alone[at] > 0), table.has_no_meter[estimating]
-            common = case.spilling_at_most(batch.common_ratio(table.rows[estimating]))
+            # A silent device's own spill stands for its zone's. If each fits its share, so do all together.
+            rows = table.rows[estimating]
+            is_silent = batch.silent_s(rows) > SILENCE_S
+            common = case.spilling_at_most(np.where(is_silent, ratio[at], batch.common_ratio(rows)))
             is_roomy = has_room(common)
             # A cloud makes room far sooner than the next claims could say so.
             free = at[is_unmetered & is_roomy & (has_room(case.unspilled()) if (common.ratio < -1).any() else True)]
@@ -178,7 +182,7 @@ class Relief:
                 bars[at] += alone[at, None] * (own_bars(case, bars[at] * ~is_unmetered[:, None]) - bars[at])
             by_spill, in_zone = Freeing.of(case, bars[at]), is_unmetered * (1 - alone[at])
             by_zone = np.where(is_roomy, bars[at, ABSORBING], by_spill.by_zone(common))
-            freed[at], freeing[:, at] = np.maximum(by_zone * in_zone, by_spill.by_own_spill(case)), by_spill
+            freed[at], freeing[:, at] = np.maximum(by_zone * is_unmetered, by_spill.by_own_spill(case)), by_spill
             left = (bars[at] - freed[at, None]).clip(0) * in_zone[:, None]
             lent[at] = self._state.leeway.lend(table, estimating, seen, left, _STRIDE_S)
         withheld, relieves = withheld_vars(bars, ratio), np.asarray((bars + planned)[:, KW].any(axis=1))

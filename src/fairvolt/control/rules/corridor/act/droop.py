@@ -9,9 +9,11 @@ from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.command.droop import PRESSED_PU, SILENCE_S
 from fairvolt.control.inverter.model import response_s
 from fairvolt.control.rules.corridor.act.curve import Curve
+from fairvolt.control.rules.corridor.act.freed_vars import freeing_push, share_of_slope, vars_at_stake_pu
 from fairvolt.control.rules.corridor.act.local_control import LocalControl, Stance
 from fairvolt.control.rules.corridor.act.solo import CREEP_PER_S, MOST_CREEP, Solo
 from fairvolt.control.rules.corridor.act.stillness import Stillness
+from fairvolt.control.rules.corridor.fallback_time import lets_go_from_s
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU, FREE_SPILL, LAPSE_S
@@ -58,6 +60,7 @@ class _Task(NamedTuple):
     side: int
     sheds_sun: bool
     alone: bool
+    lets_go: bool  # of what its group had asked for
     long_alone: bool
     settled: bool
 
@@ -66,6 +69,7 @@ class Droop(LaneState):
     ratio: F32
     applied: F32  # the ratio that the ramp limit has let it reach
     push: F32  # what it adds to its base
+    freeing_push: F32  # in a silence: the spill that makes room for vars which its bus needs, or 0
     state: U8
     curve: Curve
     _stillness: Stillness
@@ -77,6 +81,7 @@ class Droop(LaneState):
     _swing_pu: F32
     _delay_s: F32
     _slew: F32
+    _lets_go_from_s: F32
     _held_alone: Flag
     _left_to_push: Flag
     _overpowers: Flag
@@ -95,6 +100,7 @@ class Droop(LaneState):
         self._held_alone, self._left_to_push, self._unheard = settings["held_alone"], terms.left_to_push, True
         self._delay_s, self._slew = response_s(settings) + settings["poll_s"] / 2 + SMOOTHING_S, slew(settings)
         self._overpowers, self._meets_sags_alone = terms.overpowers, terms.meets_sags_alone
+        self._lets_go_from_s = lets_go_from_s(settings)
         self.curve.start(settings, terms)
         self._stillness.start(terms)
         self.local.start(settings, self._delay_s[:])
@@ -137,6 +143,7 @@ class Droop(LaneState):
     @inlined
     def _fall_back(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> None:
         alone = view.silent_s > SILENCE_S
+        self.freeing_push = freeing_push(voltage, -self.applied) * (view.silent_s > LAPSE_S)
         if self._unheard and alone and view.resuming:
             self._resume(view)
         if alone and conduct.given_up:
@@ -173,6 +180,13 @@ class Droop(LaneState):
         self._base = where(falling, clip(self.applied, -1, 1), self._new_base)
 
     @inlined
+    def _lets_go(self, silent_s: float) -> bool:
+        """One that pushes for its bus, or has never heard its group, goes by its own voltage already."""
+        follows_group = (self.state != PUSHING) & ~self._unheard
+        is_loath = self.curve.slow & (abs(self.applied) > 1)  # its reserve would be long in coming back
+        return (silent_s >= LAPSE_S) | (silent_s > self._lets_go_from_s) & follows_group & ~is_loath
+
+    @inlined
     def _most_absorbed(self, view: LaneView, conduct: Conduct) -> float:
         held = self._held_alone & (view.silent_s > LAPSE_S)
         return where(held, clip(conduct.most_absorbed, 0, 1), conduct.most_absorbed)
@@ -196,10 +210,11 @@ class Droop(LaneState):
 
     @inlined
     def _follow_curve(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> float:
-        """It moves there from what it was doing, and through a lapse only if that does its bus harm."""
+        """It moves there from what it was doing."""
         silent_s, base, common = view.silent_s, self._base, conduct.common
         free = voltage.swing.free_push  # a curve cannot tell whether any bus needs the sun that more would take
-        if silent_s >= LAPSE_S and not -free <= base <= 1:  # the rest goes only as the bus has slack
+        lets_go = self._lets_go(silent_s)
+        if lets_go and not -free <= base <= 1:  # the rest goes only as the bus has slack
             base = clip(base, -free, 1)
             self.push, self.state = self.push + (self._base - base), HOLDING
         lapsing = silent_s < LAPSE_S
@@ -208,12 +223,13 @@ class Droop(LaneState):
         still = self._stillness.step(voltage, view, lapsing)
         if abs(moved) < abs(base):
             # Its push goes before its curve, or both would let go of the same slack. A settled curve only rises.
-            still |= ((self.push * base > 0) & (self.state != RESTING) & (silent_s > LAPSE_S)) | self._stillness.settled
+            still |= ((self.push * base > 0) & (self.state != RESTING) & lets_go) | self._stillness.settled
             # A slow inverter is long in coming back, so it keeps help that its bus can use through a longer lapse.
             useful = (voltage.worst_pu() > self.curve.foot_pu) & (abs(base - common) < _KEPT_TO_PLAN)
             still |= useful & self.curve.slow & (silent_s < 2 * LAPSE_S)
-        if not (lapsing or still):
-            base = moved
+        # A zone that asks for nothing is quiet for so long, and droop sees to a bus that is pressed.
+        if lets_go and not (still or (lapsing and base == 0)):
+            base = base + (moved - base) * _onset(silent_s) if lapsing else moved
         return base * ((abs(base) > 0.002) & view.member & (base * (1 - view.v_pu) > 0))
 
     @compiled
@@ -238,6 +254,7 @@ class Droop(LaneState):
         base, alone, long_alone = self._new_base, view.silent_s > SILENCE_S, view.silent_s > LAPSE_S
         # What its base takes over, it need not do as well.
         push = clip(self.push - (base - self._base), minimum(self.push, 0), maximum(self.push, 0))
+        lets_go = self._lets_go(view.silent_s)
         side, strain_pu = _side_served(voltage, push, long_alone | self._is_handing_over)
         is_holding_up = long_alone & (side == LOW)
         guard_pu = clip(strain_pu - voltage.own_strain_pu[LOW], 0, _SETTLING_GUARD_PU)
@@ -245,13 +262,16 @@ class Droop(LaneState):
         room_pu = EDGE_PU - voltage.strain_pu[1 - side]  # it stops short of its other limit
         error_pu = minimum(strain_pu - EDGE_PU, room_pu - _HOLD_PU)
         sheds_sun = (side == HIGH) & (base + push < -0.99) & ~np.isnan(view.sun)
-        task = _Task(side, sheds_sun, alone, long_alone, long_alone & self._stillness.settled)
+        task = _Task(side, sheds_sun, alone, lets_go, long_alone, lets_go & self._stillness.settled)
 
         slack_pu = self._slack_pu(task, voltage, conduct, base + push, error_pu)
         state = self._next_state(task, conduct, error_pu, slack_pu)
         pushing = state == PUSHING
-        self._moved_s = (self._moved_s + TICK_S) * (state == self.state)
+        onset = where(alone & ~pushing, _onset(view.silent_s), 1.0)  # it gathers speed no sooner either
+        self._moved_s = (self._moved_s + TICK_S * onset) * (state == self.state)
         pace = self._pace(task, voltage, state, where(pushing, error_pu, slack_pu))
+        if alone:
+            pace *= onset * share_of_slope(voltage, -(base + push))
         # A raised rating keeps its ramp, and a push that outran that would wind up.
         wanted = abs(push) + clip(pace * TICK_S, -self._slew, self._slew / maximum(view.scale, 1))
         if is_holding_up and pushing and self._stillness.sag_pu > 0 and self._meets_sags_alone:
@@ -279,11 +299,15 @@ class Droop(LaneState):
         self._solo.note(calm_s, task.settled, out_s, self.state == EASING, -error_pu)
         # What its vars displace anyway is worth no slack, but once settled it must not move for so little.
         hold_pu = self._solo.spill_hold_pu(ratio + voltage.swing.displaced * (not task.settled), self._spill_swing_pu)
-        if not (task.long_alone and task.sheds_sun):
+        if not (task.lets_go and task.sheds_sun):
             hold_pu = np.float64(where(task.side == LOW, _HOLD_PU, _HOLD_PU / 2)) * task.alone
         if self._rang_s > 0 and not task.alone:
             lasting = clip((_RINGING_ENDS_S - self._held_s) / _RINGING_FADE_S, 0, 1)
             hold_pu = maximum(hold_pu, _RINGING_HOLD_PU * lasting)
+        if task.lets_go and not task.long_alone:  # it pushes for no bus in its care yet, but takes nothing from one
+            hold_pu += maximum(voltage.strain_pu[task.side] - voltage.own_strain_pu[task.side], 0)
+        if task.alone:
+            hold_pu += vars_at_stake_pu(voltage, -ratio)
         return -error_pu - hold_pu - voltage.resolution_pu
 
     @inlined
@@ -295,7 +319,7 @@ class Droop(LaneState):
             self._rang_s = where(self._eased_s > 0, _RINGING_S, self._rang_s)
             return PUSHING
         # Once it has settled, slack may be its neighbors' doing or a tap's. It then lets go of nothing but sun.
-        easing = slack_pu > 0 and task.alone == task.long_alone and (task.sheds_sun or not task.settled)
+        easing = slack_pu > 0 and task.alone == task.lets_go and (task.sheds_sun or not task.settled)
         return EASING if easing else HOLDING
 
     @inlined
@@ -311,17 +335,25 @@ class Droop(LaneState):
         if task.alone and task.sheds_sun and self.curve.slow:  # a spill can move the voltage far more than vars do
             swing_pu = maximum(swing_pu, self._spill_swing_pu)
         swing_pu *= voltage.swing_multiple
-        if task.long_alone:
+        if task.long_alone or (task.lets_go and not pushing):
             return way * self._solo.pace(voltage, pushing, way * direction, left_pu, swing_pu, moved_s)
         creep = CREEP_PER_S * clip(moved_s / delay_s - 1, 0, MOST_CREEP)
         if self._rang_s > 0 and not (task.alone or pushing):
             creep *= _RINGING_CREEP
+        if pushing and voltage.rerated > 1 and not task.alone:  # raised ratings keep their ramps: slow, but not weak
+            creep *= self._solo.unmet_share(voltage, way * direction, left_pu, 1.0)
         return way * (left_pu / (swing_pu * delay_s) + creep)
 
 
 def slew(settings: Array) -> Array:
     """The most that the ramp limit lets a ratio move in a tick."""
     return TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
+
+
+@inlined
+def _onset(silent_s: float) -> float:
+    """The share of its pace at which it lets go. Most silences end within moments, and it is then still fair."""
+    return clip((silent_s - SILENCE_S) / (LAPSE_S - SILENCE_S), 0, 1)
 
 
 @inlined

@@ -53,8 +53,7 @@ class Solo(LaneState):
 
         It stops for what is already on its way, whoever has sent that.
         """
-        delay_s, trend_pu_s = self._delay_s, rising * (voltage.smooth_pu - self._earlier_pu) / _TREND_S
-        coming_pu = maximum(trend_pu_s, 0) * maximum(delay_s - _USUAL_DELAY_S, 0) * where(pushing, 1.0, _EASING_LEAD)
+        delay_s = self._delay_s
         quickens_s = minimum(2 * delay_s, _QUICKENS_S)
         hurried_s = for_s - where(pushing, _PUSHES_GENTLY_S, quickens_s)
         creep = CREEP_PER_S * clip(hurried_s / quickens_s, 0, MOST_CREEP)
@@ -65,7 +64,14 @@ class Solo(LaneState):
         elif self._steady:
             creep *= _STEADY_CREEP
         full = left_pu / (2 * swing_pu * delay_s) + creep
-        return full * maximum(1 - coming_pu / maximum(left_pu, 1e-6), 0)
+        return full * self.unmet_share(voltage, rising, left_pu, where(pushing, 1.0, _EASING_LEAD))
+
+    @inlined
+    def unmet_share(self, voltage: Voltage, rising: int, left_pu: float, delays: float) -> float:
+        """Of `left_pu`, once the voltage has gone on moving for so many delays."""
+        trend_pu_s = rising * (voltage.smooth_pu - self._earlier_pu) / _TREND_S
+        coming_pu = maximum(trend_pu_s, 0) * maximum(self._delay_s - _USUAL_DELAY_S, 0) * delays
+        return maximum(1 - coming_pu / maximum(left_pu, 1e-6), 0)
 
     @inlined
     def leap(self, voltage: Voltage, applied: float, shortfall_pu: float) -> float:

@@ -62,6 +62,7 @@ class Act(LaneState):
     def _hand_on_effort(self) -> None:
         self._effort.applied, self._effort.push = self._droop.applied, self._droop.push
         self._effort.reflex, self._effort.vain_reflex = self._conduct.reflex, self._reflex.in_vain()
+        self._effort.freeing_push = self._droop.freeing_push
 
     def step(self, view: LaneView, needs: Needs, claimed: Claimed, agreed: Agreed) -> tuple[Array, Array, Action]:
         """The `Decision`'s ratio and why, and the rest."""

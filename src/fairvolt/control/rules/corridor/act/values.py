@@ -14,6 +14,7 @@ class Effort(Lane):
     push: F32  # what its droop adds
     reflex: F32  # the least ratio that it gives after a jump, or 0
     vain_reflex: F32  # its reflex, where that has had its time and left its bus near the lower limit; else 0
+    freeing_push: F32  # see `Droop`
 
     @inlined
     def own_relief_pu(self, side: int) -> float:

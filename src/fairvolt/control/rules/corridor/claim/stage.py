@@ -21,6 +21,7 @@ from fairvolt.control.rules.corridor.claim.urgent import (
     claim_anew,
     is_pressed,
     is_pushed_toward_limit,
+    keep_freed_vars,
     object_to,
     resume,
     take_over,
@@ -199,6 +200,7 @@ class Claim(LaneState):
         strained = self._spill.watch(claims) | is_pressed(claims, LOW) | is_pressed(claims, HIGH)
         strained |= self._trial.watch(claims)
         shaken = (claims.needs.sensed.since_shock_s < LAPSE_S) | (claims.needs.effort.vain_reflex > 0)
+        shaken |= claims.needs.effort.freeing_push > 0
         self._stirred = strained | shaken | view.resuming | (view.silent_s > LAPSE_S)
         is_busy = self._stirred | self._spill.may_be_leased(claims) | claims.needs.own.able & claims.plan.is_voided()
         self._is_busy, self._surveyed = is_busy | self._drift.is_seen() | self._conflict.is_open(claims), False
@@ -210,6 +212,7 @@ class Claim(LaneState):
         self._pressing.step(claims)
         self._foresight.step(claims)
         take_over(claims)
+        keep_freed_vars(claims)
         self._roll_call.step(claims, news, links, unheard)
         self._trial.step(claims)
         self._spill.step(claims)

@@ -204,6 +204,13 @@ def take_over(claims: Claims) -> None:
         claims.guard_now(LOW, reflex)
 
 
+@inlined
+def keep_freed_vars(claims: Claims) -> None:
+    """The plan's spill has faded in a silence. If the vars went with it, the bus would be out before any new claim."""
+    if claims.needs.effort.freeing_push > 0 and claims.needs.own.able:
+        claims.guard_now(HIGH, claims.needs.effort.freeing_push)
+
+
 @compiled
 def resume(claims: Claims, news: News, held_ratio: float) -> None:
     """If its neighbors have restarted too and nobody has a plan, what they all still do becomes the plan."""

@@ -11,6 +11,7 @@ import numpy as np
 from fairvolt.compiled import F32, Flag, cells, clip, inlined, maximum, minimum, where
 from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.command.droop import PRESSED_PU
+from fairvolt.control.rules.corridor.fallback_time import lets_go_from_s
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S, SHOCK_PU
 from fairvolt.control.sensing.reading import LOW, Reading, most_ward_margin_pu
@@ -30,26 +31,29 @@ _NEEDED_RATIO = 0.5  # more than a recharge
 class FarEnd(LaneState):
     _terms_pu: Annotated[Any, cells(np.float32, 5)]
     _may_act_alone: Flag
+    _lets_go_from_s: F32
     _out_pu_s: F32
     _alone_s: F32  # with the far end in its care. Once it hears, this counts down
     _booting_s: F32  # as does this
 
     def start(self, settings: Array, terms: Terms) -> None:
         self._terms_pu, self._may_act_alone = settings["far_end_margin_pu"], terms.meets_sags_alone
+        self._lets_go_from_s = lets_go_from_s(settings)
 
     @inlined
     def note_restored(self) -> None:
         self._booting_s = _BOOTS_S
 
     @inlined
-    def cover(self, low_pu: float, reading: Reading, view: LaneView) -> float:
-        """Once in each tick: that low strain, with the far end's if that is in its care."""
+    def cover(self, low_pu: float, reading: Reading, view: LaneView, reached: float) -> float:
+        """Once in each tick: that low strain, with the far end's if that is in its care. `reached` is by its zone."""
         usual_pu = reading.low_margin_pu(self._terms_pu, view.sun)
         own_pu, is_alone = reading.own_strain_pu[LOW], view.silent_s > LAPSE_S
         # Alone it may not push its bus past 1.0 pu, so near there a full push would end at the first ripple.
         alone_pu = minimum(minimum(usual_pu, most_ward_margin_pu(LOW)), 1 - reading.smooth_pu)
-        is_needed = self._seems_out(own_pu + alone_pu, reading.step_pu, is_alone) | is_alone & (self._alone_s > 0)
-        is_needed |= is_alone & self._was_held_up(reading, view)
+        is_needed = self._seems_out(own_pu + alone_pu, reading.step_pu, is_alone)
+        was_held_up = self._was_held_up(reading, view) & (reached > 0)  # and not just by its own droop
+        is_needed |= (view.silent_s > self._lets_go_from_s) & ((self._alone_s > 0) | was_held_up)
         self._alone_s = clip(self._alone_s + where(is_needed, TICK_S, -TICK_S), 0, _HANDS_OVER_S)
         self._booting_s = maximum(self._booting_s - TICK_S, 0)
         cold_pu = self._cold_margin_pu(usual_pu, reading, view.sun)
@@ -65,7 +69,7 @@ class FarEnd(LaneState):
     @inlined
     def _was_held_up(self, reading: Reading, view: LaneView) -> bool:
         """By its zone, as the silence began. All would let go of the far end, and push again when it is too late."""
-        has_just_begun = view.silent_s < LAPSE_S + 2.5 * TICK_S
+        has_just_begun = view.silent_s < self._lets_go_from_s + 2.5 * TICK_S
         return self._may_act_alone & has_just_begun & (reading.helped_pu() > _NEEDED_RATIO * reading.swing.inject)
 
     @inlined

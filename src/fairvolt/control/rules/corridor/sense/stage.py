@@ -238,7 +238,8 @@ class Sense(LaneState):
         # A conflict is never calm, and there a spill for a ward that is only cut off puts the low side out.
         calm_s = where(prior.at_odds & (self._jumps.since_shock_s > 2 * LAPSE_S), np.inf, prior.calm_s)
         high_pu = self._wards.cover(HIGH, reading, view, applied, calm_s, False, ward)
-        low_pu = self._split_margins.correct(self._far_end.cover(low_pu, reading, view), reading, prior.at_odds)
+        low_pu = self._far_end.cover(low_pu, reading, view, prior.reached)
+        low_pu = self._split_margins.correct(low_pu, reading, prior.at_odds)
         self._uneven_s = where(prior.at_odds, _CONFLICT_MEMORY_S, self._uneven_s - TICK_S)
         self._sensed.measured.strain_pu[LOW], self._sensed.measured.strain_pu[HIGH] = low_pu, high_pu
 
