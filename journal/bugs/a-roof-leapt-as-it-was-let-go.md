@@ -15,3 +15,12 @@ As a command of 0 ends, it stays until `WMax` has fallen to its least value, and
 Stairs would keep both at a spill's end, but take about ten writes to flash, of 24 a day, and broken cloud ends dozens of spills in a day.
 
 **Tests.** `tests/agent/test_lasting_limits.py`, from `test_a_release_or_a_retirement_ends_it_along_the_ramp` on, and `tests/agent/test_power_cap.py`.
+
+**Measured** once each on real boxes, at a ramp that allows 1,000 W in 2 s. All but the last had been engaged under fdd8c023 and upgraded.
+
+| step | most W in 2 s | writes of `WMax` |
+|---|---|---|
+| retirement from a derating to half | 982 | 7 |
+| release from a stored limit of 900 W | 985 | 11 |
+| release from a command of 600 W under a stored 1,800 W | 984 | 9 |
+| end of a timed limit of 0 | 988 | 13 |

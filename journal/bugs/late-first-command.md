@@ -12,3 +12,5 @@ The first fix clipped any late command to one step, so it would have hidden a ba
 The inverter now remembers what it showed. It moves or refuses only a command that was within the ramp of that, and counts each as `taken_in_part` or `overtaken`. That covers kW too, and an inverter that is on no curve.
 
 **Test.** `tests/grid/test_standby.py`, the late first command.
+
+**Checked again** on fresh seeds: none of 600 schedules of `ramp_trials.py` from 7700000 failed, with 42,630 first commands, and none of 200 from 8800000 with `--store records`. The four seeds above pass.

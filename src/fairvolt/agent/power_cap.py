@@ -23,7 +23,7 @@ from fairvolt.control.registry.rating import METER_SHARE
 # the first, and raises it while fewer are than the second.
 FALLING_WRITES, RISING_WRITES = 14, 18
 
-_TAKING_OVER_WRITES = 8  # likewise for a fall at the end of a command of 0, which no order has asked for
+_TAKING_OVER_WRITES = 10  # likewise at the end of a command of 0, which must leave one for a limit
 _WAY_BACK = 2  # writes: the rise to the rating, and the fall to the lasting limit
 _RATIONED_STAIRS = 2  # of a flight, or the end of one limit would leave no write for the next
 # The other stairs wear its flash too. No limit lowers it while more than so many are yet to be regained.
