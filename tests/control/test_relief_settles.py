@@ -58,6 +58,14 @@ def test_a_silent_road_holds_still_and_overloads_nothing(tmp_path, seed, at_s):
     assert_kept(run.summary)
 
 
+@still_broken("silent roofs keep the overshoot of their pushes, or move late")
+def test_a_silent_road_with_a_high_source_keeps_every_promise(tmp_path):
+    world = road(tmp_path, 22303)
+    world = replace(world, source_pu=min(world.source_pu + 0.012, 1.046))
+    run = play(world, 180, [{"at_s": 100, "kind": "silence"}], hosts=1, every_ticks=10)
+    assert_kept(run.summary, "harm: needless curtailment", "fallback: oscillates", most=40)
+
+
 @pytest.mark.parametrize("seed", [20003, 20010])
 def test_short_outages_take_no_vars_from_a_road_that_spills_for_them(tmp_path, seed):
     world = road(tmp_path, seed)
