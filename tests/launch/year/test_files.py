@@ -53,7 +53,23 @@ def from_july(header, *forms, later_h=0.5):
     return lines(header, *times, np.roll(LOAD, -FROM_JULY))
 
 
+QUARTERS_AT = np.datetime64("2025-01-01T00:07:30") + np.arange(35_040) * np.timedelta64(900, "s")
+JULY_S = 1_751_328_000  # when it began in UTC
 SAME_LOAD = {
+    "packed dates": (from_july("read_date,hour,value", "%Y%m%d,%H"), {}),
+    "packed times": (from_july("date,value", "%Y%m%d%H%M"), {}),
+    "Unix time": (
+        lines("epoch,value", JULY_S + 3600 * HOURS + 19_800, np.roll(LOAD, -FROM_JULY)),
+        {"utc_offset_h": -5},
+    ),
+    "a spreadsheet's days": (lines("when,value", 45_839 + (HOURS + 0.5) / 24, np.roll(LOAD, -FROM_JULY)), {}),
+    "beside a meter's number": (lines("meter,value", [JULY_S] * 8760, LOAD), {}),
+    "UTC by its date's name": (from_july("Date (UTC),Time,value", "%Y-%m-%d,%H:%M", later_h=5.5), {"utc_offset_h": -5}),
+    "kWh of quarter hours, but of hours for some weeks": (
+        lines("time,kWh", stamps()[5000:6000], 200 * LOAD[5000:6000])
+        + lines("", *(np.delete(each, np.s_[20_000:24_000]) for each in (QUARTERS_AT, 50 * QUARTERS))),
+        {},
+    ),
     "times under any name": (from_july("Interval Start,value", "%Y-%m-%d %H:%M"), {}),
     "date and time under any names": (from_july("Read Date,Read Time,value", "%m/%d/%Y", "%H:%M"), {}),
     "a calendar": (from_july("Year,Month,Day,Hour,Feeder 7", "%Y,%m,%d,%H"), {}),
@@ -118,6 +134,20 @@ def test_daylight_saving_is_moved_to_standard_time(read, place, keeps_both):
 def test_scattered_gaps_are_not_taken_for_daylight_saving(read, seed):
     kept = np.random.default_rng(seed).random(8760) > 0.01
     assert "daylight saving" not in read(lines("time,value", np.array(stamps())[kept], LOAD[kept])).notes[1]
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("is_shifted", [True, False])
+def test_nor_do_they_hide_it(read, seed, is_shifted):
+    is_summer = ((HOURS >= 24 * 67 + 2) & (HOURS < 24 * 305 + 1)).repeat(4) & is_shifted
+    times = QUARTERS_AT + is_summer * np.timedelta64(1, "h")
+    kept = np.random.default_rng(seed).random(35_040) > 0.02
+    assert ("daylight saving" in read(lines("time,value", times[kept], QUARTERS[kept])).notes[1]) == is_shifted
+
+
+def test_a_date_in_utc_needs_the_offset(read):
+    with pytest.raises(InputError, match="its times are in UTC"):
+        read(from_july("Date (UTC),Time,value", "%Y-%m-%d,%H:%M"))
 
 
 @pytest.mark.parametrize("later_h", [0.5, 6.5])

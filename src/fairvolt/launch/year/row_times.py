@@ -5,9 +5,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fairvolt.launch.year.numbered_times import numbered_times
 from fairvolt.scenario.csv_table import Table
 from fairvolt.scenario.profiles import TIME_COLUMNS, Times, read_times
-from fairvolt.scenario.timestamps import UNZONED, ZONED, is_timestamp
+from fairvolt.scenario.timestamps import UNZONED, ZONED, day_of, is_timestamp
 from fairvolt.units import Array
 
 HOURS = ("hour", "hours", "hr", "he", "hour_ending", "hour_beginning")
@@ -23,6 +24,7 @@ def words_of(column: str) -> set[str]:
 def stamped_columns(table: Table, names: Sequence[str]) -> list[str]:
     """The likeliest first: a local time, then one of the usual names, and UTC last."""
     found = [name for name in names if name in (*TIME_COLUMNS, "date") or _is_time(table.first(name))]
+    found = found or [name for name in names if len(table) and numbered_times(table.text(name))]
     return sorted(found, key=lambda name: ("local" not in words_of(name), _is_utc(name), name not in TIME_COLUMNS))
 
 
@@ -32,10 +34,15 @@ def row_times(table: Table, stamped: Sequence[str]) -> Times | None:
         return _from_calendar(table) if len(table) and "month" in table and "day" in table else None
     dates = [name for name in stamped if is_timestamp(table.first(name)) and ":" not in table.first(name)]
     column = next((name for name in stamped if name not in dates), stamped[0])
-    times = read_times(table, column, date_column=dates[0] if dates else "date")
-    if column in dates:
+    if column != "t_s" and (numbered := numbered_times(table.text(column))):
+        times, is_date_alone = numbered
+    else:
+        times, is_date_alone = read_times(table, column, date_column=dates[0] if dates else "date"), column in dates
+    if is_date_alone:
         times = times._replace(seconds=times.seconds + _into_day_s(table))
-    return times._replace(scale=ZONED) if times.scale == UNZONED and _is_utc(column) else times
+    has_date_apart = bool(dates) and not day_of(table.first(column))
+    is_utc = _is_utc(column) or (has_date_apart and _is_utc(dates[0]) and not names_local_time(column))
+    return times._replace(scale=ZONED) if times.scale == UNZONED and is_utc else times
 
 
 def _is_time(cell: str) -> bool:

@@ -1,9 +1,11 @@
 """A year of load or sun from a planner's CSV file."""
 
+import re
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
+from scipy.ndimage import median_filter
 
 from fairvolt.errors import InputError
 from fairvolt.launch.year.row_times import CALENDAR, names_local_time, row_times, stamped_columns, words_of
@@ -24,6 +26,8 @@ _ROWS_A_DAY = (24, 48, 96, 144, 288, 1440)
 _LEAP_DAY = 59
 _LONGEST_LINE_S = 3 * 3600  # a longer gap is filled from other days
 _MOST_MISSING = 0.1
+_ENERGY = re.compile(r"[km](w|va)h(?![a-z])")
+_ROWS_OF_A_PACE = 23  # fewer that lie further apart are readings between gaps
 
 # How a file's times were read, as a study says it.
 NO_TIMES = "Its rows have no dates, and were read from midnight on 1 January, in local standard time"
@@ -135,6 +139,8 @@ def gaps_filled(path: Path, column: str, t_s: Array, values: Array) -> Series:
     """A long gap takes the same time of the nearest days, since a straight line would put sun into its nights."""
     kept = np.isfinite(t_s) & np.isfinite(values)
     t_s, values = t_s[kept], values[kept]
+    moments_s, moment = np.unique(t_s, return_inverse=True)
+    spans_s = np.diff(moments_s, append=moments_s[:1] + YEAR_S)
     around_s = np.sort(np.r_[t_s, t_s - YEAR_S, t_s + YEAR_S, -np.inf, np.inf])
     after = around_s.searchsorted(MIDDLES_S)
     missing = (around_s[after] - around_s[after - 1] > _LONGEST_LINE_S).reshape(DAYS, STEPS_A_DAY)
@@ -143,8 +149,11 @@ def gaps_filled(path: Path, column: str, t_s: Array, values: Array) -> Series:
             f"{path}: has no readings for {missing.mean():.0%} of the year; a year needs one at least every "
             f"{_LONGEST_LINE_S // 3600} hours, on nine days in ten"
         )
+    row_s = float(np.median(spans_s))
+    if _ENERGY.search(column):  # a meter that is read more often shows less each time
+        paces_s = median_filter(spans_s, _ROWS_OF_A_PACE, mode="wrap")
+        values = values * row_s / np.where(spans_s == np.roll(paces_s, -1), spans_s, np.roll(paces_s, 1))[moment]
     year, days = in_quarter_hours(t_s, values).reshape(missing.shape), np.arange(DAYS)
     for step, gaps in enumerate(missing.T):
         year[gaps, step] = np.interp(days[gaps], days[~gaps], year[~gaps, step], period=DAYS)
-    row_h = float(np.median(np.diff(np.unique(t_s)))) / 3600
-    return Series(year.ravel(), column, float(missing.sum() * STEP_S / 3600), row_h)
+    return Series(year.ravel(), column, float(missing.sum() * STEP_S / 3600), row_s / 3600)

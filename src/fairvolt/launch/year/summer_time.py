@@ -17,11 +17,15 @@ def summer_shift_s(local_s: Array, has_reading: Array) -> Array:
     days, day = np.unique(local_s // DAY_S, return_inverse=True)
     at_night = (local_s % DAY_S >= _HOUR_S) & (local_s % DAY_S < 4 * _HOUR_S)
     rows, by_night = (np.bincount(day, each, len(days)) for each in (has_reading, has_reading & at_night))
-    usual, is_sunday = np.median(rows), days % 7 == _SUNDAY
-    if usual < 24:
+    moments_s, repeats = np.unique(local_s[has_reading], return_counts=True)
+    an_hour, is_sunday = round(np.median(rows) / 24), days % 7 == _SUNDAY  # in rows
+    if np.median(rows) < 23:
         return np.zeros(len(local_s))
-    is_short, is_long = rows == usual - usual / 24, rows == usual + usual / 24
-    lacks_night = by_night == np.median(by_night) - usual / 24
+    lacks_night = (by_night <= np.median(by_night) - an_hour) & (rows > 20 * an_hour)
+    # A few readings may be missing on any day, so its count alone can hide either sign.
+    repeated = np.bincount(days.searchsorted(moments_s // DAY_S), repeats - 1, len(days))
+    is_short = (rows == 23 * an_hour) | lacks_night & is_sunday & (rows <= 23 * an_hour)
+    is_long = (rows == 25 * an_hour) | (2 * repeated >= an_hour) & (repeated <= an_hour)
     starts_s, found = seconds_of_year(days * DAY_S), []
     for weeks in _WEEKS:
         # A day more, since an hour 25 falls on the Monday.
