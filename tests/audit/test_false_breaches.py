@@ -9,7 +9,8 @@ from rigs.grids.tiny_grids import event
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.stream.stretch import cut
-from fairvolt.record.starts import Restore
+from fairvolt.cluster.grid_process.record import run_info
+from fairvolt.record.starts import Restore, with_restore
 from fairvolt.scenario.model import RadioSettings
 
 
@@ -103,3 +104,13 @@ def test_equal_requests_are_matched_by_their_versions_whatever_their_clocks_say(
     commit = steps((1, (0, 1001, 0.5, True)), (3, (0, 1002, 0.25, True)))
     requests = [answer("early", 6.0, 15, 1001, 0.5), answer("later", 3.5, 35, 1002, 0.25)]
     assert state(audit(feeder(duration_s=8), requests, commit=commit), "durability") == "kept"
+
+
+@pytest.mark.parametrize(("restored_grid", "rules"), [(0, set()), (1, {"acknowledged but not held"})])
+def test_a_restore_excuses_no_loss_in_the_regions_of_another_grid_process(restored_grid, rules):
+    cut = {"format": 1, "id": "a", "device": "d0", "kind": "capacity", "scale": 0.5, "t_s": 2, "status": "acknowledged"}
+    cut |= {"tick": 20, "version": 1, "new_scale": 0.5, "enrolled": True}
+    plan = {"grids": 2, "region_grids": [0, 1]}
+    info = run_info(plan) | with_restore({}, restored_grid, Restore(10, 40))
+    line = feeder(duration_s=5)
+    assert broken(judge(line, play(line), requests=[cut], mode="run", **info), "durability") == rules

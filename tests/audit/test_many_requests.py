@@ -27,8 +27,8 @@ def lines(name, asked, sent_tick, held=None):
 
 
 def broken(log, states, restores=()):
-    ledger = Ledger(True, 10**6, restores=restores)
-    ledger.judge(parse(log), {"d": states}, {"d": KVA})
+    ledger = Ledger(True, 10**6)
+    ledger.judge(parse(log), {"d": states}, {"d": KVA}, lambda _: restores)
     return {breach.rule for breach in ledger.durability.breaches}
 
 
@@ -101,8 +101,13 @@ def test_so_it_is_once_the_ticks_of_that_change_are_on_a_shelf(held_tick, rules)
 def test_a_change_that_a_restore_took_back_may_be_made_again(steps, rules):
     states = [State(0, 0, 1, True), cut := State(100, 1, 0.5, True), State(300, 0, 1, True, unseen_from=300)]
     states += [again := State(400, 1, 0.5, True), State(500, 0, 1, True)][:steps]
-    halve, ledger = {"kind": "capacity", "scale": 0.5}, Ledger(False, 10**6, restores=[Restore(50, 300)])
-    ledger.judge(parse(lines("a", halve, 90, cut) + lines("a", halve, 390, again)), {"d": states}, {"d": KVA})
+    halve, ledger = {"kind": "capacity", "scale": 0.5}, Ledger(False, 10**6)
+    ledger.judge(
+        parse(lines("a", halve, 90, cut) + lines("a", halve, 390, again)),
+        {"d": states},
+        {"d": KVA},
+        lambda _: [Restore(50, 300)],
+    )
     assert ledger.durability.counts.keys() == rules
 
 

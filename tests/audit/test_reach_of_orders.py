@@ -3,6 +3,7 @@
 import math
 from dataclasses import replace
 
+import numpy as np
 import pytest
 from rigs.audits.runs import audit, broken, doctored, feeder, judge, play, state, steps
 from rigs.grids.tiny_grids import tiny
@@ -96,3 +97,11 @@ def test_a_running_controller_answers_for_a_ramp_that_it_leaves_standing():
         )
         found.append(broken(judge(world, doctored(block, "running", 41, 45, ..., True)), "durability"))
     assert found == [set(), {"order not obeyed"}]
+
+
+@pytest.mark.parametrize(("lag_s", "rules"), [(0, {"order not obeyed"}), (4.5, set())])
+def test_a_timed_pause_runs_out_by_the_clock_while_a_grid_process_replays(lag_s, rules):
+    pause = {"at_s": 1, "order": "pause", "for_s": 19, "held_by": ["d0", "d1", "d2", "d3"]}
+    block = play(world := ordered(feeder(duration_s=22), pause), ratio=steps((15.5, 0.3)))
+    block = replace(block, lag_s=np.float32(lag_s) * (np.arange(len(block)) >= 150))
+    assert broken(judge(world, block, mode="run"), "durability") == rules

@@ -74,7 +74,7 @@ def _saved(folder: Path | str, summary: Summary, findings: list[Findings] | None
 
 def _audit_all(record: Record, asked: list[Asked], jobs: int | None) -> list[Findings]:
     hosts, ids = _hosts(record), record.scenario.devices.id
-    tasks = [(region, hosts[ids.searchsorted(region.devices.id)]) for region in record.regions()]
+    tasks = [(number, each, hosts[ids.searchsorted(each.devices.id)]) for number, each in enumerate(record.regions())]
     return list(in_parallel(partial(_audit, record, host_links(record.hearing()), asked), tasks, job_count(jobs)))
 
 
@@ -89,19 +89,19 @@ def _hosts(record: Record) -> Array:
     return hosts
 
 
-def _audit(record: Record, links: list[HostLink], asked: list[Asked], task: tuple[Scenario, Array]) -> Findings:
-    region, hosts = task
+def _audit(record: Record, links: list[HostLink], asked: list[Asked], task: tuple[int, Scenario, Array]) -> Findings:
+    number, region, hosts = task
     auditor, rows = Auditor(region, hosts, links), {name: row for row, name in enumerate(region.devices.name)}
-    auditor.note_grid_starts(grid_starts(record.info, 0))
+    auditor.note_grid_starts(grid_starts(record.info, number))
     if record.info.get("mode") == "pilot":
         auditor.note_pilot()
-    auditor.note_restores(restores(record.info))
+    auditor.note_restores(restores(record.info, number))
     auditor.note_operator_absences(operator_absences(record))
     for device, *ticks in asked:
         if device in rows:
             auditor.add_request(rows[device], *ticks)
-    for number, block in enumerate(record.blocks(region)):
-        if not number and record.info.get("edition"):
+    for place, block in enumerate(record.blocks(region)):
+        if not place and record.info.get("edition"):
             earlier = last_edition(record, block.first_tick)
             auditor.note_new_ranges(block.first_tick, charge_in_same_range(earlier, region))
         auditor.feed(block)

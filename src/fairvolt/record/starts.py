@@ -39,7 +39,7 @@ def _with_one_more(info: Mapping[str, Any], key: str, grid: int, entry: object) 
 
 
 def _of_region(info: Mapping[str, Any], key: str, region: int | None) -> list[Any]:
-    """A full record does not say which grid process has which region."""
+    """An earlier release's full record does not say which grid process has which region."""
     noted = info.get(key, {})
     grids = [str(info["region_grids"][region])] if "region_grids" in info and region is not None else noted
     return [entry for grid in grids for entry in noted.get(grid, ())]

@@ -29,6 +29,7 @@ class Moment(NamedTuple):
     radios: Array  # that are on, in an outage too
     rewired_at: int  # when the latest switching was reported
     has_operator: bool  # that of the scenario surely runs
+    lag_ticks: int  # behind the clock by which controllers end a timed order
 
 
 class _News:
@@ -222,7 +223,7 @@ class GivenOrder:
         latest.spread(now, in_zone | addressed)
         news.known_since[~(in_zone | addressed)] = NEVER
         self.may_bind = may_bind & ~end.known if end else may_bind
-        binds = not end and tick < self.until - CLOCK_SLACK_TICKS
+        binds = not end and tick + now.lag_ticks < self.until - CLOCK_SLACK_TICKS
         self.bound_since = np.where(addressed & binds, news.known_since, NEVER)
         is_forgotten = end and tick > end.tick + _FORGOTTEN_TICKS and not (self.may_bind & now.shows_idle).any()
         return tick < self.until + CLOCK_SLACK_TICKS and not is_forgotten and not (end and not self.may_bind.any())

@@ -122,8 +122,9 @@ class Orders:
         unbound, idled, on_its_word, soc_kept, soc_maybe_kept = duties
         hearsay, surely_paused = np.zeros((2, len(self.paused_until)), bool)
         has_operator = not any(tick in absence for absence in self.operator_absences)
+        lag_ticks = round(float(block.lag_s[at:].max()) * TICKS_PER_S)
         for key, order in list(self._given.items()):
-            now = Moment(tick, groups, zone, *shown, self._reported_at[order.zone], has_operator)
+            now = Moment(tick, groups, zone, *shown, self._reported_at[order.zone], has_operator, lag_ticks)
             matters, is_hearsay = order.follow(now), order.is_hearsay(tick) and key[:2] not in self._confirmed
             if not matters and order.kind == "limit":
                 self._spent.add(order)

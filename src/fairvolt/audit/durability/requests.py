@@ -3,7 +3,7 @@
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any
@@ -105,20 +105,26 @@ def unsent(scenario: Scenario, requests: list[Request], ticks: int) -> int:
 class Ledger:
     """Holds the requests against the states that the record shows."""
 
-    def __init__(
-        self, every_request_is_logged: bool, recorded_ticks: int, from_tick: int = 0, restores: Sequence[Restore] = ()
-    ) -> None:
+    def __init__(self, every_request_is_logged: bool, recorded_ticks: int, from_tick: int = 0) -> None:
         """What came before `from_tick` has been judged already."""
-        self._from_tick, self._restores = from_tick, restores
+        self._from_tick = from_tick
+        self._restores: Sequence[Restore] = ()  # of the device that is being judged
         self.safety, self.durability = Tally(), Tally()
         self.unlogged: list[tuple[str, int]] = []  # device and tick
         self._closed, self._recorded_ticks = every_request_is_logged, recorded_ticks
 
-    def judge(self, requests: list[Request], states: Mapping[str, list[State]], table_kva: Mapping[str, float]) -> None:
+    def judge(
+        self,
+        requests: list[Request],
+        states: Mapping[str, list[State]],
+        table_kva: Mapping[str, float],
+        restores_of: Callable[[str], Sequence[Restore]] = lambda device: (),
+    ) -> None:
         by_device = defaultdict(list)
         for request in sorted(requests, key=_order_of_commits):
             by_device[request.device].append(request)
         for device in sorted(by_device.keys() | states.keys()):
+            self._restores = restores_of(device)
             self._judge_device(device, by_device[device], states.get(device, [_UNTOUCHED]), table_kva.get(device, 0))
 
     def _judge_device(self, device: str, requests: list[Request], states: list[State], kva: float) -> None:

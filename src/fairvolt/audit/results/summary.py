@@ -56,11 +56,13 @@ def summarize(
 ) -> Summary:
     """`info` is run.json, or has `live` true while the run goes on."""
     ticks, asked = min(region.ticks for region in findings), parse(requests)
-    ledger = Ledger(info.get("mode") == "simulate" and bool(info.get("complete", True)), ticks, restores=restores(info))
+    ledger = Ledger(info.get("mode") == "simulate" and bool(info.get("complete", True)), ticks)
     states = {name: states for region in findings for name, states in region.states.items()}
     if asked or states:
         kva = {name: kva for region in findings for name, kva in zip(region.devices, region.kva.tolist(), strict=True)}
-        ledger.judge(asked, states, kva)
+        of_region = [restores(info, number) for number in range(len(findings))]
+        own = {name: each for region, each in zip(findings, of_region, strict=True) if each for name in region.devices}
+        ledger.judge(asked, states, kva, lambda device: own.get(device, ()))
     counts = sum((region.shares.counts for region in findings), Counter[str]())
     extra = {"safety": ledger.safety, "durability": ledger.durability, "fairness": _silence(findings, counts)}
     tallies = {name: merged([*(r.promises[name] for r in findings), extra.get(name, Tally())]) for name in PROMISES}

@@ -161,10 +161,10 @@ class _PeriodAudit:
             at_end.promises["voltage"].doubt(Breach("late", period.from_tick / TICKS_PER_S, detail))
 
         requests = [each for each in parse(self._lines) if each.last_logged_s * TICKS_PER_S >= self._first_tick]
-        ledger = Ledger(False, period.end_tick, period.from_tick, self._restores)
+        ledger = Ledger(False, period.end_tick, period.from_tick)
         if first:
             kva = dict(zip(at_end.devices, at_end.kva.tolist(), strict=True))
-            ledger.judge(requests, self._states(first, at_end.states, requests), kva)
+            ledger.judge(requests, self._states(first, at_end.states, requests), kva, lambda _: self._restores)
         self.unlogged = [{"device": device, "t_s": tick / TICKS_PER_S} for device, tick in ledger.unlogged]
         own_unlogged = [change for change in self.unlogged if change["t_s"] >= period.from_tick / TICKS_PER_S]
         breach_ticks += [round(each.t_s * TICKS_PER_S) for each in ledger.safety.breaches + ledger.durability.breaches]

@@ -46,11 +46,12 @@ def ledger_path(data: Path, out: Path) -> Path:
 
 def run_info(plan: dict[str, Any], budget_bytes: int | None = None) -> dict[str, Any]:
     """What run.json says of the cluster. An earlier version's plan has no `radio`."""
-    about: dict[str, Any] = {key: plan[key] for key in ("control", "radio", "hosts", "grids", "cluster") if key in plan}
+    keys = "control", "radio", "hosts", "grids", "region_grids", "cluster"
+    about: dict[str, Any] = {key: plan[key] for key in keys if key in plan}
     if plan.get("edition"):
         about |= {"edition": plan["edition"], "placement_number": fleet_placement(plan)}
     if budget_bytes:
-        about |= {"budget_bytes": budget_bytes, "region_grids": plan["region_grids"]}
+        about |= {"budget_bytes": budget_bytes}
     return about | {_EARLIER_JOINS: []}
 
 
