@@ -1,4 +1,4 @@
-"""What each of the audit's allowances for spills and waiting controllers decides, by judging runs without it.
+"""What each of the audit's allowances for spills decides, by judging runs without it.
 
 python benchmarks/trials/audit_without_allowances.py 1430000 20
 """
@@ -8,7 +8,7 @@ import tempfile
 from unittest.mock import patch
 
 from fairvolt.audit.check import audit_record
-from fairvolt.audit.harm import futile_spills, most_spill, waiting_taps
+from fairvolt.audit.harm import futile_spills, waiting_taps
 from fairvolt.audit.voltage import futility
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.faults import HOSTS
@@ -19,7 +19,6 @@ from fairvolt.simulation.simulate import simulate
 WITHOUT = {
     "a futile spill need not be tried": lambda: patch.object(futility.Futility, "_would_be_futile", lambda *_: False),
     "30 s to end a futile spill": lambda: patch.object(futile_spills, "SPILLED_TICKS", 0),
-    "2 points past most_spill": lambda: patch.object(most_spill, "TOLERANCE", 0),
     "a regulator's delay": lambda: patch.object(
         waiting_taps, "_delays_s", lambda plant: -99 + 0 * plant.network.steppers
     ),

@@ -70,7 +70,7 @@ def spilling(share):
 
 @pytest.mark.parametrize(
     ("share", "rules"),
-    [(0.1, {"unfair", "not at limit"}), (0.2, set()), (0.3, {"curtailed past its limit"})],
+    [(0.1, {"unfair", "not at limit"}), (0.2, set()), (0.21, {"curtailed past its limit"})],
 )
 def test_a_roof_at_its_most_spill_is_at_its_limit(share, rules):
     summary = audit(sunny(1.16, most_spill=0.2), ratio=spilling(share))

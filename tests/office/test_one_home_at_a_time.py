@@ -1,6 +1,9 @@
 """Boxes that start before their neighbors exist, and probes side by side."""
 
 import shutil
+import time
+from contextlib import nullcontext
+from unittest.mock import MagicMock, Mock
 
 import numpy as np
 import pytest
@@ -9,7 +12,9 @@ from rigs.processes.credentials import plain_call, token_of
 from rigs.processes.real_cluster import logged, until
 
 from fairvolt.cluster.probe_reach import probe_reaches
+from fairvolt.host.api_messages import ENGAGE_PATH
 from fairvolt.keys.first_start import FirstStart
+from fairvolt.operator import engaging
 from fairvolt.operator.probe_turns import Turns, in_turns
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.units import KVAR_SHARE
@@ -119,3 +124,25 @@ def test_without_the_wires_probes_go_one_at_a_time():
 
     running = []
     assert dict(in_turns(Turns({}, ["a", "b"]), probe, 96)) == {"a": {"status": "a"}, "b": {"status": "b"}}
+
+
+def test_a_box_that_a_switching_has_moved_is_probed_alone(monkeypatch):
+    """By the wires as prepared, none of them would feel another."""
+    names, running, beside = [*"abcdefgh"], [], {}
+
+    def probe(name, path, message):
+        running.append(name)
+        time.sleep(0.02)
+        beside[name] = len(running) - 1
+        running.remove(name)
+        return {"status": "acknowledged"}
+
+    client = Mock(has_agents=True, call_host=probe, names=lambda: names, is_absent=lambda _: False)
+    client.status = lambda name: {"moved_switches": ["tie"] * (name in "cf")}
+    plan = {"probe_reaches": dict.fromkeys(names, (5, 0))}
+    desk = MagicMock(connect=lambda _: client, cluster_folder=lambda _: Mock(plan=lambda: plan))
+    desk.show = lambda args, answers, describe: len([*answers])
+    desk.sending = lambda _: nullcontext()
+    monkeypatch.setattr(engaging, "commands", desk)
+    engaging.ask_agents(Mock(all=True, timeout=10), ENGAGE_PATH, "not engaged")
+    assert len(beside) == 8 and beside["c"] == beside["f"] == 0

@@ -23,7 +23,7 @@ def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | 
     """At the end it names the devices for which the command is not done."""
     from fairvolt.host.api_messages import ENGAGE_PATH
     from fairvolt.operator.client import CONCURRENT_REQUESTS, insist
-    from fairvolt.operator.probe_turns import Reach, Turns, in_turns
+    from fairvolt.operator.probe_turns import Reach, Turns, Wires, in_turns
 
     commands.require_all_alone(args)
     client, request_id, missed = commands.connect(args), secrets.token_hex(8), []
@@ -34,13 +34,16 @@ def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | 
     if is_probe and (absent := next(filter(client.is_absent, by_name), None)):
         raise InputError(f"{absent!r}: is not listed as installed; first run `fairvolt install` for it")
 
+    wires = Wires()
+
     def ask(row: Json) -> Json:
         message = {"id": request_id, **row, **fields}
         # An agent that is down must not hold up those whose turn comes after it. A release is tried whatever its state.
         answer = insist(lambda: client.status(row["device"]), time.monotonic() + _REACH_S * is_probe)
         if "status" not in answer or not is_probe:
             message |= {"seen_version": answer["version"]} if "version" in answer else {}
-            answer = insist(lambda: client.call_host(row["device"], path, message), time.monotonic() + args.timeout)
+            with wires.probing(is_alone=is_probe and not at_once and bool(answer.get("moved_switches"))):
+                answer = insist(lambda: client.call_host(row["device"], path, message), time.monotonic() + args.timeout)
         if answer["status"] != "acknowledged":
             missed.append(row["device"])
         return answer

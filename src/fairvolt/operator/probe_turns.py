@@ -1,7 +1,9 @@
 """Lets probes run side by side wherever none could mislead another. journal/decisions/one-home-at-a-time.md"""
 
+import threading
 from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from contextlib import ExitStack, contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -43,6 +45,29 @@ class Turns:
 
     def end(self, name: str) -> None:
         del self._running[self._names.index(name)]
+
+
+class Wires:
+    """`Turns` has the wires as they were prepared. A box that a switching may have moved is probed alone."""
+
+    def __init__(self) -> None:
+        self._door, self._left, self._probes = threading.Lock(), threading.Condition(), 0
+
+    @contextmanager
+    def probing(self, is_alone: bool) -> Iterator[None]:
+        with ExitStack() as held:
+            held.enter_context(self._door)
+            with self._left:
+                self._left.wait_for(lambda: not (is_alone and self._probes))
+                self._probes += 1
+            if not is_alone:
+                held.close()
+            try:
+                yield
+            finally:
+                with self._left:
+                    self._probes -= 1
+                    self._left.notify()
 
 
 def in_turns(turns: Turns, ask: Callable[[str], Json], most: int) -> Iterator[tuple[str, Json]]:

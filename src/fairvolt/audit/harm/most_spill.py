@@ -1,12 +1,14 @@
 """A roof gives up no more of its sun than its owner's `most_spill`, and no less than its own volt-watt curve would."""
 
+from collections import deque
+
 import numpy as np
 
 from fairvolt.audit.fairness.ratio_table import TOLERANCE
 from fairvolt.audit.physics.plant import Plant
 from fairvolt.audit.results.tally import Tally
 from fairvolt.audit.stream.stretch import Stretch
-from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
+from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
 
 _UNCAPPED = 0.9999
 
@@ -17,6 +19,8 @@ class MostSpill:
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally, self._own = plant, tally, _OwnVoltWatt(plant)
         self._past_ticks, self._short_ticks = np.zeros((2, len(plant.kind)), np.int64)
+        known_s = (int(plant.delay_ticks.max(initial=0)) + COMMAND_LIFE_TICKS) // TICKS_PER_S
+        self._suns_kw: deque[Array] = deque(maxlen=known_s + 1)  # the brightest of each stretch
 
     def feed(self, stretch: Stretch) -> None:
         plant, block = self._plant, stretch.block
@@ -24,7 +28,11 @@ class MostSpill:
             return
         least_kw, most_kw = self._own.caps_kw(stretch)
         is_judged = (plant.most_spill < 1) & (block.sun_kw > 0) & stretch.able & ~stretch.on_own_settings
-        allowed_kw = np.maximum(plant.most_spill * block.sun_kw, block.sun_kw - least_kw) + TOLERANCE * block.sun_kw
+        self._suns_kw.append(block.sun_kw.max(axis=0))
+        # A command answers the sun of a moment ago, and an own curve's cap is only estimated here.
+        allowed_kw = np.maximum(
+            plant.most_spill * np.max(self._suns_kw, axis=0), block.sun_kw * (1 + TOLERANCE) - least_kw
+        )
         by_curve = (block.cmd_kw < 0) & (block.sun_kw * (1 + TOLERANCE) + block.cmd_kw >= least_kw)
         plant.follows_volt_watt[:] = (by_curve & is_judged).all(axis=0)
         is_past = is_judged & (-block.cmd_kw > allowed_kw + 10 * plant.rounding_kw)
