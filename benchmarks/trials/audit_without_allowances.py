@@ -9,7 +9,6 @@ from unittest.mock import patch
 
 from fairvolt.audit.check import audit_record
 from fairvolt.audit.harm import futile_spills, waiting_taps
-from fairvolt.audit.voltage import futility
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.faults import HOSTS
 from fairvolt.launch.campaign.traits import Wishes
@@ -17,7 +16,6 @@ from fairvolt.record.read import Record
 from fairvolt.simulation.simulate import simulate
 
 WITHOUT = {
-    "a futile spill need not be tried": lambda: patch.object(futility.Futility, "_would_be_futile", lambda *_: False),
     "30 s to end a futile spill": lambda: patch.object(futile_spills, "SPILLED_TICKS", 0),
     "a regulator's delay": lambda: patch.object(
         waiting_taps, "_delays_s", lambda plant: -99 + 0 * plant.network.steppers

@@ -150,9 +150,8 @@ def test_a_spill_that_gains_enough_is_capacity():
     assert (list(at_limit["verdict_group_ticks"]), state(at_limit, "harm")) == (["short of capacity"], "kept")
 
 
-def test_a_spill_that_would_be_futile_need_not_be_tried():
-    summary = audit(thin_fleet(10, 20), ratio=with_box_at((1, -1)))
-    assert (state(summary, "voltage"), list(summary["verdict_group_ticks"])) == ("excused", ["held upstream"])
+def test_a_spill_is_not_futile_until_it_has_been_tried():
+    assert broken(audit(thin_fleet(10, 20), ratio=with_box_at((1, -1))), "voltage") == {"not at limit"}
 
 
 @pytest.mark.parametrize(("again_at_s", "rules"), [(120, {"futile curtailment"}), (500, set())])

@@ -13,7 +13,7 @@ from fairvolt.audit.stream.stretch import Stretch
 from fairvolt.audit.voltage.allowance import Allowance
 from fairvolt.audit.voltage.answerable import Answerable
 from fairvolt.audit.voltage.conflicts import Conflicts
-from fairvolt.audit.voltage.futility import Futility
+from fairvolt.audit.voltage.futility import futility_verdict
 from fairvolt.audit.voltage.held_buses import NONE_HELD_TICKS
 from fairvolt.audit.voltage.held_verdicts import HeldVerdicts
 from fairvolt.audit.voltage.out_of_reach import why_late, why_not_at_limit
@@ -36,7 +36,6 @@ class Judge:
         self._plant, self._prospects = plant, prospects
         self._answerable, self._held = Answerable(plant, grouping), HeldVerdicts(plant, prospects.held.upstream)
         self._allowance, self._in_conflict = Allowance(plant.scenario), Conflicts(plant)
-        self._futility = Futility(plant)
         self._waiting: set[tuple[int, int]] = set()  # groups and sides whose conflict stands through this stretch
 
     def note_wires(self) -> None:
@@ -100,7 +99,7 @@ class Judge:
                 if precision == Precision.STRETCH:
                     self._waiting.add((case.group, side))
                 return verdict
-        if len(behind) and (held := self._futility.verdict(case, what_if)):
+        if len(behind) and (held := futility_verdict(case, what_if)):
             return held
         # A bus that the limit itself would bring in waits only for devices that a worse bus, or its own shortage,
         # has sent there. Outputs lag behind a limit that moves.
