@@ -6,6 +6,7 @@ import numpy as np
 from scipy.ndimage import maximum_filter1d, minimum_filter1d
 
 from .history import SETTLED
+from .ratings import held_by_wires
 from .ratio import TOLERANCE
 from .recording import SILENCE_TICKS, before, last_true, ticks_since
 from .whatif import WhatIf
@@ -146,6 +147,10 @@ def judge_fairness(s, ratios, eras, history, verdicts):
             (unexcused & (apart[rows, first] <= 2 * TOLERANCE)).sum()
         )
         unfair_rows = era.start + np.flatnonzero(due[rows, first] & (apart[rows, first] > 2 * TOLERANCE))
+        if s.world.is_imported and len(unfair_rows):
+            free = (counted & ~holding)[unfair_rows][:, members] & ~held_by_wires(s, ratios, unfair_rows, members)
+            apart[unfair_rows, first] = spread(ratios, unfair_rows, members, free)
+            unfair_rows = unfair_rows[apart[unfair_rows, first] > 2 * TOLERANCE]
         in_conflict = excused_by_conflict(s, WhatIf(s, ratios, era, members), unfair_rows) if len(unfair_rows) else []
         due[in_conflict, first] = False
         verdicts.sums["excused as in conflict"] += len(in_conflict)

@@ -2,11 +2,13 @@
 
 import numpy as np
 
+from .ratio import TOLERANCE
 from .recording import ticks_since
 from .world import ticks
 
 OVERLOAD_S, STRIDE_S = 150, 5
 FULL, ABOVE_NO_CONTROL = 101, 2  # percent of an element's normal rating
+HOLDS_BACK, BY_ITS_OWN_FLOW = 90, 0.1  # the same
 
 
 def overloads_s(s):
@@ -25,3 +27,21 @@ def judge_overloads(s, verdicts):
     for name, its_s in lasted_s.items():
         verdicts.expect("harm", "no overload lasts", its_s < OVERLOAD_S, f"{name} for {its_s} s")
     return np.array([*lasted_s.values()])
+
+
+def held_by_wires(s, ratios, rows, members):
+    """Rows by members: it gives less than the group's furthest ratio, which would load its wires over 90%."""
+    held = np.zeros((len(rows), len(members)), bool)
+    for second in np.unique(rows // 10):
+        row, kw, kvar = rows[rows // 10 == second][0], s.p_kw.copy(), s.q_kvar.copy()
+        point = ratios.point[row, members]
+        common = point[abs(point).argmax()]
+        kw[row, members], kvar[row, members] = (each[members] for each in ratios.table(row, common))
+        loading = s.wires.loading([row], kw, kvar)[1][0]
+        for place in np.flatnonzero(abs(point - common) > TOLERANCE):
+            device, asked = members[place], (kw[row, members[place]], kvar[row, members[place]])
+            kw[row, device], kvar[row, device] = s.p_kw[row, device], s.q_kvar[row, device]
+            eased = loading - s.wires.loading([row], kw, kvar)[1][0]
+            held[rows // 10 == second, place] = ((loading > HOLDS_BACK) & (eased > BY_ITS_OWN_FLOW)).any()
+            kw[row, device], kvar[row, device] = asked
+    return held

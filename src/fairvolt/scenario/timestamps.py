@@ -21,7 +21,7 @@ DATE_ORDERS = {
     "ymd": ("%Y %m %d", "%y %m %d", "%Y %b %d"),
 }
 _LONGEST_GAP = timedelta(days=300)  # read with its year as its day, each next date is a year on
-_DATE = re.compile(r"\d{1,4}([-/.])\w{1,9}\1\d{1,4}")
+_DATE = re.compile(r"\d{1,4}([-/.])\w{1,9}\1\d{1,4}|([a-z]{3,9}\.? \d\d?|\d\d? [a-z]{3,9}),? \d{4}$", re.I)
 _CLOCK = re.compile(
     r"(?:(?P<day>[^:]+?),?[ T]+)?(\d\d?):(\d\d)(?::(\d\d(?:[.,]\d+)?))?\s*(?:([ap])\.?m\.?)?"
     r"\s*(z|utc|gmt|[+-]\d\d:?\d\d)?",

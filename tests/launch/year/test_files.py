@@ -56,6 +56,8 @@ def from_july(header, *forms, later_h=0.5):
 QUARTERS_AT = np.datetime64("2025-01-01T00:07:30") + np.arange(35_040) * np.timedelta64(900, "s")
 JULY_S = 1_751_328_000  # when it began in UTC
 SAME_LOAD = {
+    "months by name": (from_july("Read,Hour,value", '"%b %d, %Y",%H'), {}),
+    "a short calendar": (from_july("Yr,Mo,Dy,Hr,value", "%Y,%m,%d,%H"), {}),
     "packed dates": (from_july("read_date,hour,value", "%Y%m%d,%H"), {}),
     "packed times": (from_july("date,value", "%Y%m%d%H%M"), {}),
     "Unix time": (

@@ -12,7 +12,8 @@ from fairvolt.scenario.timestamps import UNZONED, ZONED, day_of, is_timestamp
 from fairvolt.units import Array
 
 HOURS = ("hour", "hours", "hr", "he", "hour_ending", "hour_beginning")
-CALENDAR = ("year", "month", "day", "minute", *HOURS)
+_MONTHS, _DAYS, _MINUTES = ("month", "mo", "mon", "mth"), ("day", "dy", "dd"), ("minute", "mi")
+CALENDAR = ("year", "yr", *_MONTHS, *_DAYS, *_MINUTES, *HOURS)
 
 _LEAP_JANUARY = np.datetime64("2000-01")  # its year has every date
 
@@ -31,7 +32,7 @@ def stamped_columns(table: Table, names: Sequence[str]) -> list[str]:
 def row_times(table: Table, stamped: Sequence[str]) -> Times | None:
     """None if the rows have only their order."""
     if not len(table) or not stamped:
-        return _from_calendar(table) if len(table) and "month" in table and "day" in table else None
+        return _from_calendar(table) if len(table) and _named(table, _MONTHS) and _named(table, _DAYS) else None
     dates = [name for name in stamped if is_timestamp(table.first(name)) and ":" not in table.first(name)]
     column = next((name for name in stamped if name not in dates), stamped[0])
     if column != "t_s" and (numbered := numbered_times(table.text(column))):
@@ -45,9 +46,15 @@ def row_times(table: Table, stamped: Sequence[str]) -> Times | None:
     return times._replace(scale=ZONED) if times.scale == UNZONED and is_utc else times
 
 
+def _named(table: Table, names: Sequence[str]) -> str:
+    return next((name for name in names if name in table), "")
+
+
 def _is_time(cell: str) -> bool:
     """Also one that cannot be read, since to pass over that would put the rows on the wrong days."""
-    return re.search(r"\d:\d\d|^\d+([-/.])\w+\1\d+$", cell) is not None
+    return re.search(r"\d:\d\d|^\d+([-/.])\w+\1\d+$", cell) is not None or (
+        is_timestamp(cell) and ":" not in cell and " " in cell
+    )
 
 
 def _is_utc(column: str) -> bool:
@@ -61,7 +68,7 @@ def names_local_time(column: str) -> bool:
 
 def _from_calendar(table: Table) -> Times:
     """A typical year's months come from many years, so a column of those is not read."""
-    month, day = table.numbers("month", 1, 12), table.numbers("day", 1, 31)
+    month, day = table.numbers(_named(table, _MONTHS), 1, 12), table.numbers(_named(table, _DAYS), 1, 31)
     table.problems.raise_any()
     days = (_LEAP_JANUARY + month.astype(int) - 1).astype("datetime64[D]").astype(int)
     return Times(86_400 * (days + day - 1) + _into_day_s(table), 0 * day, UNZONED)
@@ -69,11 +76,11 @@ def _from_calendar(table: Table) -> Times:
 
 def _into_day_s(table: Table) -> Array:
     """Hours count from 0, or from 1 if each is named by its end. With no minutes, a row is the mean of its hour."""
-    if not (column := next((name for name in HOURS if name in table), None)):
+    if not (column := _named(table, HOURS)):
         return np.zeros(len(table))
     hour = table.numbers(column, 0, 25)  # the day on which the clocks go back has 25
-    if "minute" in table:
-        return 3600 * hour + 60 * table.numbers("minute", 0, 60)
+    if minutes := _named(table, _MINUTES):
+        return 3600 * hour + 60 * table.numbers(minutes, 0, 60)
     if (hour % 1 > 0).any():
         return 3600 * hour
     return 3600 * (hour + (0.5 if (hour == 0).any() else -0.5))
