@@ -10,3 +10,11 @@
 Until its recorder is ready, process 0 says so to the others, which note its absence in records of their own.
 
 **Tests.** `test_the_operator_is_absent_until_its_recorder_is_ready`, and `test_another_process_takes_the_operator_for_absent_while_it_starts`.
+
+## The absence was an allowance, and is gone
+
+**Found** by a second reading. The span was bounded and came from the recorder's own clock, but it excused a fault of the product: a hung recorder held the scenario's pause back for any time, and the audit said nothing.
+
+**Fix.** A restarted grid process 0 gives the scenario's orders from a thread of its own (`stand_in.py`), until the recorder says that it plays the operator. An order that both give is one order. To give them there for good would put their polling on the tick's interpreter.
+
+**Test.** `test_a_restarted_grid_process_0_gives_an_order_while_its_recorder_still_loads` freezes the recorder as it starts. It passed 20 of 20 runs on busy cores, and replaces the two tests above.

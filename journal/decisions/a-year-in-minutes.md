@@ -173,3 +173,18 @@ A saturating harm in place of the logarithm gave 11,263 in the second row. `test
 | IEEE 8500, with 21 on regulators and capacitors | 875,214 | 2,001 | 902,798 | 161 |
 | EPRI ckt7, `--homes-only` | 6,148 | 5,668 | 5,377 | 3,730 |
 | another import of ckt7 | 8,752 | 9,130 | 8,791 | 7,854 |
+
+## Days are added until unseen ones agree
+
+The printed error is several times too large, so it cannot say when to stop, and a group's middle day is biased. So one unseen day of each group is drawn by chance, and stands for the rest of it.
+If that moves no figure by 10%, with the draws' own scatter counted, the study ends. Either way those days join the sample.
+
+| sun is lost on this share of the days, whatever their weather | of 40 years, over 10% off with 24 days | with days added | median days |
+|---|---|---|---|
+| all | 0 | 0 | 48 |
+| 30% | 34 | 0 | 349 |
+| 10% | 36 | 0 | 358 |
+| 3% | 39 | 8 | 361 |
+
+Those figures came from a table. With the real controllers on `noon:24`, against all 365 days at the same speed of 300, the batteries' kWh were 4.9% low with 24 days, and 1.8 to 5.3% low in ten draws, which all stopped at 48.
+So it costs twice the days at least. What happens on none of the first 48 days is still missed. The unseen days run at the speed that the exact hours have passed, and no exact year was run.
