@@ -78,3 +78,21 @@ The second run is not independent of the first, which led to a fix. When that fi
 |---|---|---|
 | 950217 | fairness seldom due / broken | One battery of 2,925 devices hears nothing for 2.1 s and falls back for two ticks. Its output then lags back to the limit. The audit excuses it until it stays there. The check counts 9 ticks in which its vars are 2% short or less, while its kW are in the reserve. |
 | 950267 | fallback broken / kept | A silent roof ramps into its retirement. The audit was wrong, and [is mended](../bugs/late-request-in-a-silence.md). |
+
+## With limits, own curves and rated wires
+
+`benchmarks/two_judges.py` runs balanced seeds with no big zone: 120 plain, 90 with export limits and 60 with own curves, beside 30 feeders with own regulators and much solar.
+The check first had to learn a scenario's limits, IEEE 1547's curves with a run of its own under them, overloads, and the 10% of time out of band.
+
+Seeds 1410000 to 1410299 guided that work, and the judges agreed in 290. Seeds 1440000 to 1440299 guided nothing until they had run, and they agreed in 297.
+
+| seed | audit / check | why |
+|---|---|---|
+| six from 1410072 | durability kept / broken | The check took a retired inverter's own curve for a command. Mended. |
+| 1410188 | fairness kept / broken | The audit took a move that own curves damp for a shock. [It was wrong](what-the-audit-no-longer-allows.md), and now agrees. |
+| 1410172 | fairness kept / broken | A battery's lagging kW were 0.4% short of a full command. The check now allows 2% there, as for vars. |
+| 1410236 | fallback kept / broken | The check dated the end of a false reading one tick late, and so gave no excuse. Mended. |
+| 1410120 | fairness kept / broken | Churn cuts a zone of 81 into 43 and 38. The check lets any zone's radios join them, and the audit only the planned relays. The promise does not say; it is a known issue. |
+| 1440035 | fairness kept / broken | Two roofs behind a transformer at 97% give no vars. The check now knows of that, and agrees. |
+| 1440015 | harm broken / kept | A bus is at 1.060 pu, and at 1.039 in the audit's run with no control. The check keeps the taps as recorded, where a neutral fleet would reach 1.206. |
+| 1440240 | fallback kept / broken | A silent battery tapers off at its floor, as in 710031. |
