@@ -94,5 +94,6 @@ Seeds 1410000 to 1410299 guided that work, and the judges agreed in 290. Seeds 1
 | 1410236 | fallback kept / broken | The check dated the end of a false reading one tick late, and so gave no excuse. Mended. |
 | 1410120 | fairness kept / broken | Churn cuts a zone of 81 into 43 and 38. The check lets any zone's radios join them, and the audit only the planned relays. The promise does not say; it is a known issue. |
 | 1440035 | fairness kept / broken | Two roofs behind a transformer at 97% give no vars. The check now knows of that, and agrees. |
+| 1440175, when the 30 feeders ran again on later code | fairness broken / kept | Three devices behind one transformer give up unequal shares. The check now asks for equal ones too, and agrees. |
 | 1440015 | harm broken / kept | A bus is at 1.060 pu, and at 1.039 in the audit's run with no control. The check keeps the taps as recorded, where a neutral fleet would reach 1.206. |
 | 1440240 | fallback kept / broken | A silent battery tapers off at its floor, as in 710031. |

@@ -1,5 +1,7 @@
 """Lines and transformers: which ones control overloads, and which devices they hold back."""
 
+from collections import defaultdict
+
 import numpy as np
 
 from .ratio import TOLERANCE
@@ -37,11 +39,14 @@ def held_by_wires(s, ratios, rows, members):
         point = ratios.point[row, members]
         common = point[abs(point).argmax()]
         kw[row, members], kvar[row, members] = (each[members] for each in ratios.table(row, common))
-        loading = s.wires.loading([row], kw, kvar)[1][0]
+        loading, behind = s.wires.loading([row], kw, kvar)[1][0], defaultdict(list)
         for place in np.flatnonzero(abs(point - common) > TOLERANCE):
             device, asked = members[place], (kw[row, members[place]], kvar[row, members[place]])
             kw[row, device], kvar[row, device] = s.p_kw[row, device], s.q_kvar[row, device]
             eased = loading - s.wires.loading([row], kw, kvar)[1][0]
-            held[rows // 10 == second, place] = ((loading > HOLDS_BACK) & (eased > BY_ITS_OWN_FLOW)).any()
+            if len(full := np.flatnonzero((loading > HOLDS_BACK) & (eased > BY_ITS_OWN_FLOW))):
+                behind[tuple(full)].append(place)
             kw[row, device], kvar[row, device] = asked
+        for places in behind.values():  # which give up equal shares
+            held[np.ix_(rows // 10 == second, places)] = np.ptp(point[places]) <= 2 * TOLERANCE
     return held
