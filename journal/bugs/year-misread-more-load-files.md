@@ -9,4 +9,6 @@
 | `Date (UTC),Time` | Only the time's name was looked at | The date's counts too |
 | Daylight saving, with 1% of the rows missing | It took the exact count of a day's rows | A repeated hour or a missing night hour shows it too |
 
+Variants of such a file then showed `20220701.0` and `20,220,701` misread too, and they are read now.
+
 **Tests.** `test_each_form_gives_the_same_load`, `test_nor_do_they_hide_it` and `test_a_date_in_utc_needs_the_offset`.

@@ -59,6 +59,7 @@ SAME_LOAD = {
     "months by name": (from_july("Read,Hour,value", '"%b %d, %Y",%H'), {}),
     "a short calendar": (from_july("Yr,Mo,Dy,Hr,value", "%Y,%m,%d,%H"), {}),
     "packed dates": (from_july("read_date,hour,value", "%Y%m%d,%H"), {}),
+    "packed dates with a point": (from_july("read_date,hour,value", "%Y%m%d.0,%H"), {}),
     "packed times": (from_july("date,value", "%Y%m%d%H%M"), {}),
     "Unix time": (
         lines("epoch,value", JULY_S + 3600 * HOURS + 19_800, np.roll(LOAD, -FROM_JULY)),
