@@ -37,3 +37,9 @@ Road 202 passes narrowly. It failed in 2 of 6 draws while the pace went by the s
 **Not mended.** [A deaf roof](deaf-roof-leaves-others-unfair.md) still leaves the others unfair in its test.
 
 **Test.** `test_short_outages_take_no_vars_from_a_road_that_spills_for_them`.
+
+## A regression that is open
+
+Of 50 fresh `feeders` seeds, 35000012 newly curtails needlessly, in 7 of 7 draws against none, though its bus-seconds fell from 270 to 247. One silent roof keeps a spill of 11% after taps have given it 0.01 pu of room, and claims it for its zone when the radio returns.
+The likely cause is that the swing values freed vars as if the whole zone were behind full transformers. That suits the pace, but the hold and the claim should go by the element's own vars. That was not tried.
+It is an expected failure in `test_open_on_feeders.py`.

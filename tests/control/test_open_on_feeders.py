@@ -126,3 +126,8 @@ def test_a_drawn_feeder_is_out_of_band_no_longer_than_with_no_control():
     summary = run_seed(8820024, DEFAULT_RULE, "feeders").summary
     assert summary["out_of_band_bus_s"] < summary["no_control"]["out_of_band_bus_s"] + 7
     assert_kept(summary, "harm: more time out of band", most=1)
+
+
+@still_broken("a silent roof takes the vars that its spill frees to be worth as much as its whole zone's")
+def test_a_silent_roof_behind_a_full_transformer_ends_its_spill_once_the_taps_have_made_room():
+    assert_kept(audited(draw_case(35000012, "feeders", "own").scenario, 165), SPILLED, most=2)
