@@ -4,7 +4,7 @@ import json
 import os
 import shutil
 import subprocess
-from contextlib import suppress
+from contextlib import closing, suppress
 from types import SimpleNamespace
 
 import pytest
@@ -83,6 +83,20 @@ def test_each_new_figure_is_sent_and_a_gateway_that_stops_takes_them_back(site):
     shows(port, status="online", cannot_order="it is dark")
     publisher.close()
     shows(port, status="offline", quality="unread", kw=None)
+
+
+def test_it_takes_back_the_figures_of_a_zone_that_only_an_earlier_start_served(site):
+    from paho.mqtt.publish import single
+
+    from fairvolt.gateway.mqtt import Publisher
+
+    start_broker(site, port := free_port())
+    settings = MqttSettings(Tls(), ("127.0.0.1", port), "site")
+    with closing(Publisher(settings, SimpleNamespace(latest=dict))):
+        shows(port, status="online")
+    single(f"site/zones/{ZONE}", '{"quality": "good"}', qos=1, retain=True, hostname="127.0.0.1", port=port)
+    with closing(Publisher(settings, SimpleNamespace(latest=dict))):
+        shows(port, status="online", quality="unread")
 
 
 def test_it_logs_in_over_tls_and_says_so_if_it_is_refused(site):

@@ -46,6 +46,14 @@ def test_through_one_box_it_looks_when_good_figures_show_another_limit_and_not_w
     assert looks == [True, False, False, False, True]
 
 
+def test_so_it_does_beside_a_dead_box_when_the_same_boxes_show_another_limit():
+    zone, looks = steering([], is_through_a_box=True)[0], []
+    for measured, limit in [(5, 0.4), (4, 0.5), (5, 0.4), (5, 1), (5, 1)]:
+        looks.append(zone.is_due(SimpleNamespace(quality="partial", figures={"limit": limit, "measured": measured})))
+        zone.take_turn()
+    assert looks == [True, False, False, True, False]
+
+
 def test_it_goes_on_publishing_while_a_poll_hangs(monkeypatch):
     mqtt, has_published = pytest.importorskip("fairvolt.gateway.mqtt"), threading.Event()
     monkeypatch.setattr(mqtt, "Publisher", lambda *_: SimpleNamespace(publish=has_published.set, close=tuple))

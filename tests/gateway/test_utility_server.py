@@ -1,6 +1,9 @@
 """What a gateway reads from a utility's server, with no fleet."""
 
 import asyncio
+import threading
+from contextlib import nullcontext
+from dataclasses import replace
 from types import SimpleNamespace
 from urllib.parse import urlsplit
 
@@ -10,7 +13,7 @@ from rigs.processes.real_cluster import until
 from rigs.processes.utility_server import PAGE, percent, utility_server, watts
 
 from fairvolt.gateway.ieee2030_5.responses import Response
-from fairvolt.gateway.readings import Reading
+from fairvolt.gateway.readings import Quality, Reading
 from fairvolt.gateway.settings import Ieee2030Settings, ProgramSettings, Tls
 
 pytest.importorskip("py20305", reason="needs fairvolt[ieee2030_5]")
@@ -79,6 +82,41 @@ def test_a_list_of_programs_that_is_not_found_holds_up_no_control(utility, poll)
     assert shares(schedule := poll()) == [0.5, 0.2] and not schedule.is_whole
 
 
+def test_polls_stay_as_frequent_as_a_list_has_asked_that_is_not_found_for_a_while(served, utility):
+    async def rates_s():
+        reader, rates_s = server.Server(served[1]), []
+        for utility.unfound in ((), ["/derp"], ["/derp"], ()):
+            await reader.schedule()
+            rates_s.append(reader.poll_s)
+        await reader.close()
+        return rates_s
+
+    def page(path, *rest, usual=utility.page):
+        text = (usual(path, *rest) or "").replace(' pollRate="1"', "")
+        return text.replace(" all=", ' pollRate="2" all=') if path == "/derp" else text
+
+    utility.program_lists, utility.page = ["/derp", "/empty"], page
+    assert asyncio.run(rates_s()) == [2] * 4
+
+
+@pytest.mark.parametrize("path", ["/derp/other/derc", "/empty", CONTROLS])
+def test_an_unreadable_list_fails_a_poll_only_if_it_has_controls_to_follow(utility, poll, path):
+    utility.program_lists, page = ["/derp", "/empty"], utility.page
+    utility.page = lambda asked, *rest: "<cut" if asked == path else page(asked, *rest)
+    utility.add(1, percent(0.5), 0, HOUR_S)
+    with pytest.raises(Exception, match=path) if path == CONTROLS else nullcontext():
+        assert shares(poll()) == [0.5]
+
+
+def test_another_program_s_list_that_hangs_holds_up_no_control(utility, poll, monkeypatch):
+    monkeypatch.setattr(server, "_OTHERS_LIST_S", 0.1)
+    has_polled, has_answered = threading.Event(), threading.Event()
+    utility.after_page = lambda path: "other" in path and not has_polled.wait(60) and has_answered.set()
+    utility.add(1, percent(0.5), 0, HOUR_S)
+    assert shares(poll()) == [0.5] and not has_answered.is_set()
+    has_polled.set()
+
+
 def test_what_is_not_found_stays_as_it_was_and_only_a_default_that_stays_away_has_gone(utility, poll, clock):
     utility.add(1, percent(0.5), 0, HOUR_S)
     utility.default = percent(0.2)
@@ -130,5 +168,17 @@ def test_a_response_that_the_server_does_not_take_holds_up_no_other(served, util
     client = Client(served[1], SimpleNamespace(latest=lambda: dict.fromkeys("AB", Reading.unread())), None)
     try:
         assert until(lambda: utility.responses) == {2: [Response.NOT_APPLICABLE]}
+    finally:
+        client.close()
+
+
+def test_a_zone_with_no_box_is_looked_at_only_while_its_figures_show_guests(served, utility):
+    looks, latest = [], dict.fromkeys("AB", Reading.unread())
+    latest["B"] = latest["B"]._replace(quality=Quality.GOOD)
+    desk = SimpleNamespace(has_devices=lambda _: False, cell_of=str, is_through_a_box=False)
+    desk.look = lambda zone: looks.append(zone) or SimpleNamespace(is_blind=True)
+    client = Client(replace(served[1], controls=True), SimpleNamespace(latest=lambda: latest), desk)
+    try:
+        assert until(lambda: looks[1:] and {*looks}) == {"B"}
     finally:
         client.close()

@@ -6,6 +6,8 @@ from rigs.processes import box_mesh
 from rigs.processes.box_mesh import BoxMesh
 from rigs.waiting import until
 
+from fairvolt.gateway.desk import Desk
+
 WORLD = two_feeders(poll_s=0.3, step_pu=0.0004)
 TRANSFER = ("switch", "tie", "close"), ("switch", "S1", "open")
 PAUSE = "pause", "--zone", WORLD.zones[1], "--id", "crew"
@@ -54,6 +56,8 @@ def test_the_pause_of_a_zone_that_has_only_guests_is_listed(mesh):
     install(mesh, 2)
     ask(mesh, *TRANSFER, PAUSE)
     assert '"crew"' in mesh.says("orders", "--timeout", 120, folder=mesh.theirs.path)[1]
+    desk = Desk(mesh.theirs, mesh.theirs.path / "operator-key")
+    assert until(lambda: not (listing := desk.look(WORLD.zones[1])).is_blind and listing).orders[0].name == "crew"
 
 
 def test_a_switching_names_a_silent_box_that_nobody_can_tell(mesh):

@@ -29,8 +29,8 @@ LENGTHS = {"endless": {}, "over": {"for_s": 3}, "cut short": {"for_s": 30}}
 
 @pytest.mark.parametrize(
     ("others", "away_s", "before_host", "shown"),
-    [([1], 40, 0, []), ([1], 40, 1, [0]), ([1], 2, 0, [0, 1]), ([], 40, 0, [])],
-    ids=["back", "frozen in mid-step", "only late", "alone"],
+    [([1], 40, 0, []), ([1], 40, 1, [0]), ([1], 2, 0, [0, 1]), ([], 40, 0, []), ([], 2, 0, [0, 1])],
+    ids=["back", "frozen in mid-step", "only late", "alone", "alone and only late"],
 )
 def test_no_host_is_shown_a_tick_that_is_about_to_be_left_behind(others, away_s, before_host, shown):
     process = MagicMock(_tick=100, _others=others, _may_skip=True, _answers=[], _pace=Pace(others))

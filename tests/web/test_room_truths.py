@@ -158,6 +158,16 @@ def test_on_boxes_a_device_names_its_zone_and_a_revoked_key_is_told(visit, tmp_p
         until(lambda: "revoked" in text(page, "#orders-note") and text(page, "#link") != "live")
 
 
+def test_enter_chooses_the_zone_that_the_search_has_found_in_another_case(visit, tmp_path):
+    folder = prepare(two_feeders(), tmp_path, "corridor", hosts=1)
+    with closing(FleetDashboard(folder.plan(), 0, ControlRoom(folder, None, folder.path / "operator-key"))) as board:
+        board.show(Standing([_row(zone, [{"devices": 3}]) for zone in ("z0", "z1")], _row("", [{"devices": 6}]), []))
+        page = visit(board.url)
+        page.wait_for_selector("#rows >> text=z1")
+        find(page, "Z1")
+        page.wait_for_selector("#pause:text-is('Pause z1')")
+
+
 @pytest.mark.parametrize("width", [390, 1024])
 def test_suggestions_leave_the_search_box_visible_and_close_at_a_tap_elsewhere(visit, tmp_path, width):
     folder = prepare(two_feeders(), tmp_path, "corridor", hosts=1)

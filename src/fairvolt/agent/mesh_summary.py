@@ -31,6 +31,7 @@ _PACKETS_BETWEEN_ROUNDS, _MOST_RIVALS = 120, 200
 _LEAST_GAP_S, _STALE_AFTER_GAPS = 2.0, 3
 _OVERDUE_HOPS = 10  # after twice the time that the last round's answers took
 _DISK_RECALL_S = 600.0
+_SPELL_RECALL_S = 150.0  # so that each entry box that is read gets it, and not only the first to ask
 _ROUNDS_OF_LATE_ANSWERS = 5  # a far box's answer may come when later rounds have ended
 _RATES = {"out_of_band_seconds_total": "out_of_band", "airtime_seconds_total": "airtime"}
 
@@ -63,9 +64,9 @@ class MeshSummary(Collector):
 
     def note(self, now_s: float, disk_failures: float) -> None:
         """Call it each second or so, or a spell that ends between two rounds would raise no alert."""
-        self._spells = [each for each in self._spells if each[0] > max(self._answered_s, now_s - _DISK_RECALL_S)][-1:]
-        if (spell_s := self._own().get("spell_seconds", 0)) > max((each for _, each in self._spells), default=0):
-            self._spells = [(now_s, spell_s)]
+        since_s = max(min(self._answered_s, now_s - _SPELL_RECALL_S), now_s - _DISK_RECALL_S)
+        spell_s = self._own().get("spell_seconds", 0)
+        self._spells = [*(each for each in self._spells if each[0] > since_s and each[1] > spell_s), (now_s, spell_s)]
         if (failures := disk_failures + Saver.failures) > self._failures:
             self._failures, self._disk_failed_s = failures, now_s
 

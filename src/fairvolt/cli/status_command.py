@@ -94,7 +94,8 @@ def _summarize(args: argparse.Namespace) -> int:
     if args.devices or args.csv or args.all:
         raise InputError("--summary is of every zone, so it takes no devices, --csv or --all")
     check_timeout(args)
-    zones, fleet, silent, age_s = fleet_standing(cluster_folder(args), max(args.timeout, _LEAST_TIMEOUT_S), args.token)
+    timeout_s = max(args.timeout, _LEAST_TIMEOUT_S)
+    zones, fleet, silent, age_s, _ = fleet_standing(cluster_folder(args), timeout_s, args.token)
     for zone in zones:
         print(json.dumps(zone) if args.json else harmless(_describe_zone(zone)))
     if age_s > _NOTABLE_AGE_S:

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from fairvolt.control.orders.order import order_in
 from fairvolt.errors import InputError
+from fairvolt.gateway.gathering import Gathering
 from fairvolt.gateway.listing import Listing, listing_of
 from fairvolt.gateway.ownership import Owner, Source
 from fairvolt.host.order_desk import ENDED
@@ -52,6 +53,7 @@ Plan = Callable[[Owner, Listing], Json | None]
 """From the orders that a zone holds to the fields of the one to give, or None if there is nothing to do."""
 
 _Result = tuple[str, Outcome, Json]  # of a zone, with what to log
+_Gift = tuple[Json, Listing | None]  # an order's fields, and its basis
 
 
 class _Timely(Giving):
@@ -86,6 +88,8 @@ class Desk:
         self._pool = ThreadPoolExecutor(_MOST_THREADS, "orders")
         self._follow_files()
         self._last: dict[tuple[Source, str], tuple[Giving, Future[list[Json]]]] = {}  # by zone too
+        self._looks: dict[Hashable, Gathering[None, Listing]] = {}  # by cell
+        self._gifts: dict[tuple[Hashable, Source], Gathering[_Gift, Outcome]] = {}
         self.troubles: dict[str, str] = {}  # why a zone takes no orders at present
         self._check_s, self._checking = 0.0, self._pool.submit(self._follow_files)
 
@@ -109,7 +113,8 @@ class Desk:
         return zone not in self._all_zones or bool(self._all_zones[zone].hosts)
 
     def look(self, zone: str) -> Listing:
-        return self._listed([zone])[zone]
+        looks = self._looks.setdefault(self.cell_of(zone), Gathering(lambda names: self._listed(names).items()))
+        return looks.call(zone, None)
 
     def check(self, zones: Sequence[str], doubtful: Iterable[str]) -> None:
         """Keeps `troubles` up to date while no orders are given. One sound zone shows whether its key is still good."""
@@ -121,13 +126,12 @@ class Desk:
         if time.monotonic() >= self._check_s and self._checking.done():
             self._check_s = time.monotonic() + (_MESH_CHECK_S if self.is_through_a_box else _CHECK_S)
             unasked = () if self.is_through_a_box else (*doubtful, *[*filter(self.has_devices, zones)][:1])
-            self._checking = self._pool.submit(work, {*self.troubles, *unasked})
+            self._checking = self._pool.submit(work, {*self.troubles, *filter(self.has_devices, unasked)})
 
     def give(self, source: Source, zone: str, fields: Json, basis: Listing | None) -> Outcome:
         """With a `basis`, only if the zone still has the limits of that listing."""
-        deadline_s = time.monotonic() + (_MESH_TIMEOUT_S if self.is_through_a_box else _TIMEOUT_S)
-        ((_, outcome, _),) = self._noted(self._give(source, {zone: fields}, deadline_s, basis))
-        return outcome
+        gifts = self._gifts.setdefault((self.cell_of(zone), source), Gathering(partial(self._give_together, source)))
+        return gifts.call(zone, (fields, basis))
 
     def carry_out(self, source: Source, plans: Sequence[tuple[str, Plan]], timeout_s: float) -> list[Outcome]:
         """A cell's zones go together, and one zone's plans in turn. It returns in time, even if a machine hangs."""
@@ -156,6 +160,12 @@ class Desk:
         for worker in workers:
             worker.join(max(deadline_s - time.monotonic(), 0))
         return [outcomes.get(at, Outcome.UNCONFIRMED) for at in range(len(plans))]
+
+    def _give_together(self, source: Source, gifts: Mapping[str, _Gift]) -> Iterator[tuple[str, Outcome]]:
+        deadline_s = time.monotonic() + (_MESH_TIMEOUT_S if self.is_through_a_box else _TIMEOUT_S)
+        planned = {name: fields for name, (fields, _) in gifts.items()}
+        bases = {name: basis for name, (_, basis) in gifts.items() if basis}
+        return ((name, outcome) for name, outcome, _ in self._noted(self._give(source, planned, deadline_s, bases)))
 
     def _settle(self, source: Source, plans: Mapping[str, Plan], deadline_s: float) -> Iterator[_Result]:
         # An earlier order that is still on its way could land after this one, and undo it.
@@ -213,7 +223,7 @@ class Desk:
                 time.sleep(PAUSE_S)
 
     def _give(
-        self, source: Source, planned: Mapping[str, Json], deadline_s: float, basis: Listing | None = None
+        self, source: Source, planned: Mapping[str, Json], deadline_s: float, bases: Mapping[str, Listing] = {}
     ) -> Iterator[_Result]:
         """Each as soon as it is decided. They go on until all of a zone has them, which nobody need wait for."""
         givings, signer = dict[str, _Timely](), self._signer
@@ -222,7 +232,9 @@ class Desk:
                 yield name, Outcome.UNCONFIRMED, {"problem": "the zone has not answered in time"}
             elif self.allows(planned[name]["order"], zone):
                 fields = self.owner(source).sealed(planned[name]) | {"zone": name}
-                givings[name] = _Timely(fields, zone, signer, deadline_s, partial(self._has_news, basis, zone))
+                givings[name] = _Timely(
+                    fields, zone, signer, deadline_s, partial(self._has_news, bases.get(name), zone)
+                )
             else:
                 yield name, Outcome.FORBIDDEN, planned[name] | {"problem": f"{self._key} does not allow that"}
         if not givings:

@@ -6,9 +6,9 @@ import time
 import uuid
 from contextlib import suppress
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
-from paho.mqtt.client import Client
+from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
 
 from fairvolt.gateway.readings import Reading, Readings
@@ -25,6 +25,7 @@ class Publisher:
     def __init__(self, settings: MqttSettings, readings: Readings) -> None:
         self._settings, self._readings, self._status = settings, readings, f"{settings.topic}/status"
         self._problems = set[str]()  # that are logged, since it was last connected
+        self._zones, self._has_swept = {*readings.latest()}, False
         # With the same id, a new connection ends the old one at once, whose will would otherwise come later.
         self._client = client = Client(CallbackAPIVersion.VERSION2, f"fairvolt{uuid.uuid4().hex[:15]}")
         if settings.tls:
@@ -34,6 +35,8 @@ class Publisher:
             client.username_pw_set(settings.username, file and read_text(file, _MOST_PASSWORD_BYTES).rstrip("\r\n"))
         client.will_set(self._status, "offline", qos=1, retain=True)
         client.on_connect = self._on_connect
+        client.on_subscribe = lambda *_: client.unsubscribe(f"{settings.topic}/zones/+")
+        client.on_message = lambda *told: self._take_back(told[2])
         client.on_connect_fail = lambda *_: self._note("it cannot be reached, or its certificate is not trusted")
         client.on_disconnect = lambda *told: (
             self._note(f"the connection has ended: {told[3]}") if told[3] != 0 else None
@@ -66,8 +69,16 @@ class Publisher:
         if reason.is_failure:
             return self._note(f"it refuses this gateway: {reason}")
         self._problems.clear()
+        if not self._has_swept:  # only once, since a broker may hang up on a client that may only publish
+            self._has_swept = True
+            self._client.subscribe(f"{self._settings.topic}/zones/+")
         self.publish()
         log("connected", protocol="mqtt", at=address_text(self._settings.broker), topic=self._settings.topic)
+
+    def _take_back(self, message: MQTTMessage) -> None:
+        """An earlier start that was killed may have served other zones."""
+        if message.retain and (zone := unquote(message.topic.rpartition("/")[2])) not in self._zones:
+            self._send(zone, Reading.unread())
 
     def _note(self, problem: str) -> None:
         if problem not in self._problems:

@@ -39,13 +39,13 @@ class Reading(NamedTuple):
         return cls(UNSEEN, Quality.UNREAD, dict.fromkeys(FIGURES), time.time())
 
     @classmethod
-    def of(cls, row: Json, unix_s: float) -> "Reading":
+    def of(cls, row: Json, unix_s: float, is_unsure: bool = False) -> "Reading":
         """From a row of `fleet_standing`."""
         if not (seen := row["measured"] + row["dark"]):
             return cls.unread()
         figures = {name: row[name] for name in FIGURES} | {"paused": row["paused"] - row["opted_out"]}
         figures |= {} if row["measured"] else dict.fromkeys(("paused", "out_of_band"))
-        is_whole = seen >= row["devices"] and row["state"] != UNSEEN
+        is_whole = seen >= row["devices"] and row["state"] != UNSEEN and not is_unsure
         return cls(row["state"], Quality.GOOD if is_whole else Quality.PARTIAL, figures, unix_s)
 
 
@@ -70,10 +70,11 @@ class Readings:
     def poll(self) -> None:
         began_s = time.time()
         try:
-            rows, _, problems, age_s = fleet_standing(self._folder, _TIMEOUT_S, self._token, may_wait=False)
+            rows, _, problems, age_s, unsure = fleet_standing(self._folder, _TIMEOUT_S, self._token, may_wait=False)
         except (InputError, OSError) as error:
-            rows, problems, age_s = [], [str(error)], 0
-        self._last = time.monotonic() + self._life_s, {row["zone"]: Reading.of(row, began_s - age_s) for row in rows}
+            rows, problems, age_s, unsure = [], [str(error)], 0, set()
+        readings = {row["zone"]: Reading.of(row, began_s - age_s, row["zone"] in unsure) for row in rows}
+        self._last = time.monotonic() + self._life_s, readings
         if problems != self._problems:
             log("fleet_read", level="warning" if problems else "info", silent=len(problems), problems=problems[:3])
         self._problems = problems

@@ -111,7 +111,8 @@ def answer_orders(
         for place, fact in enumerate(request.facts):
             facts.give(told[:1] if place else told, fact)
         node.backlog.add(told, request.facts[1:])
-        if not node.has_frames:  # only frames show who has missed one
+        # Only frames show who has missed one. And no radio joins the regulators and capacitors of a whole feeder.
+        if not node.has_frames or states.is_of_steppers(zone):
             _file(node, hosts, request._replace(via=None))
     answer = {"status": "heard", "clock_s": now_s, **votes(node, hosts, request.facts)}
     answer["devices"] = states.of(rows, flags, request.facts, request.is_brief, request.focus)

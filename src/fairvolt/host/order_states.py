@@ -26,6 +26,9 @@ class OrderStates:
         self._steppers = np.flatnonzero(settings["kind"] == STEPPER)
         self._motion = np.array([may_hold_curve, *node.slowing_down(slice(None))])
 
+    def is_of_steppers(self, zone: int) -> bool:
+        return zone in self._zones[self._steppers]
+
     def concerned(self, zone: int, given: Sequence[Fact]) -> tuple[Array, Array]:
         """The rows that the zone's orders or the `given` ones may bind, and the `_FLAGS` of each as bits."""
         node, facts = self._node, self._node.facts

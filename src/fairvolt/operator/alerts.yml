@@ -59,4 +59,4 @@ groups:
         expr: increase(fairvolt_disk_failed_writes_total[10m]) > 0 or fairvolt_zone_failing_disks > 0
         labels: { severity: critical }
         annotations:
-          summary: '{{ $labels.instance }} cannot write to its disk, so changes wait or ticks go unrecorded.'
+          summary: '{{ if $labels.zone }}A box of zone {{ $labels.zone }}{{ else }}{{ $labels.instance }}{{ end }} cannot write to its disk, so changes wait or ticks go unrecorded.'

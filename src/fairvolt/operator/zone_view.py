@@ -114,9 +114,12 @@ class ZoneView:
     def heard_share(self) -> float:
         """Of its machines, those that told their orders. It is 0 unless one also told the time."""
         heard = self._replies_of(Standing.HEARD, Standing.STORE_ONLY)
-        told = sum("signed" in reply and AS_RELAY not in reply for reply in heard)
-        asked = sum(AS_RELAY not in reply for reply in self.replies)
-        return told / max(asked, len(self.zone.hosts), 1) if self.timed else 0
+        told = sum("signed" in reply for reply in filter(self._is_own, heard))
+        return told / max(sum(map(self._is_own, self.replies)), len(self.zone.hosts), 1) if self.timed else 0
+
+    def _is_own(self, reply: Json) -> bool:
+        """A zone with no box yet has only its guests."""
+        return AS_RELAY not in reply or bool(reply.get("devices") and not self.zone.hosts)
 
     def _replies_of(self, *standings: Standing) -> list[Json]:
         return [reply for reply, own in zip(self.replies, self._standings, strict=True) if own in standings]

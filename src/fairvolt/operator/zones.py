@@ -3,7 +3,7 @@
 import http.client
 import json
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http import HTTPStatus
@@ -37,6 +37,7 @@ class Standing(NamedTuple):
     fleet: Json
     silent: list[str]  # each process that gave no figures, and why
     age_s: float = 0.0  # of figures that an entry box had kept
+    unsure: Set[str] = frozenset()  # the zones whose figures may be old, or lack devices that nobody has counted
 
 
 def fleet_standing(
@@ -74,10 +75,11 @@ def fleet_standing(
         silent.append(outdated)
     knows_all = all(unheard) and not outdated  # or else any zone may have devices that nobody has counted
     silent += [f"{zone}: new figures are overdue from some of its boxes" for zone in sorted(overdue)]
-    unsure = overdue | _may_have_guests_of(set().union(*unheard), parts)
-    rows = (_row(zone, parts[zone], knows_all and zone not in unsure) for zone in sorted(parts))
+    unsure = overdue | _may_have_guests_of(set().union(*unheard), parts) if knows_all else {*parts}
+    rows = (_row(zone, parts[zone], zone not in unsure) for zone in sorted(parts))
     zones = [row for row in rows if row["devices"]]
-    return Standing(zones, _row("", [figures for own in parts.values() for figures in own], not silent), silent, age_s)
+    fleet = _row("", [figures for own in parts.values() for figures in own], not silent)
+    return Standing(zones, fleet, silent, age_s, unsure)
 
 
 def _may_have_guests_of(unheard: set[str], parts: Mapping[str, list[Figures]]) -> set[str]:

@@ -12,15 +12,15 @@ from functools import partial
 from fairvolt.gateway.desk import Desk
 from fairvolt.gateway.ieee2030_5.responses import Account, Accounts
 from fairvolt.gateway.ieee2030_5.schedule import Schedule
-from fairvolt.gateway.ieee2030_5.server import Refusal, Server
+from fairvolt.gateway.ieee2030_5.server import RETRY_S, Refusal, Server
 from fairvolt.gateway.ieee2030_5.steering import Steering
 from fairvolt.gateway.ownership import Source
-from fairvolt.gateway.readings import Readings
+from fairvolt.gateway.readings import Quality, Readings
 from fairvolt.gateway.settings import Ieee2030Settings
 from fairvolt.logs import log
 
-_TURN_S, _POLL_AGAIN_S, _CONFIRMING_S, _RETRY_S = 0.25, 1.0, 3.0, 10.0
-_ZONES_AT_ONCE, _RESPONSES_AT_ONCE = 16, 8
+_TURN_S, _POLL_AGAIN_S, _CONFIRMING_S = 0.25, 1.0, 3.0
+_ZONES_AT_ONCE, _RESPONSES_AT_ONCE = 1024, 8  # the desk gathers the zones' calls
 _MOST_REFUSALS = 3  # of one response
 
 
@@ -89,7 +89,7 @@ class Client:
 
     @property
     def _retry_s(self) -> float:
-        return min(self._settings.poll_s or self._server.poll_s or _RETRY_S, _RETRY_S)
+        return min(self._settings.poll_s or self._server.poll_s or RETRY_S, RETRY_S)
 
     @property
     def _now_s(self) -> float:
@@ -103,14 +103,15 @@ class Client:
 
     async def _poll(self) -> None:
         self._schedule = await self._server.schedule()
-        zones = {zone for zone in self._steerings if self._desk and self._desk.has_devices(zone)}
-        self._accounts.take(self._schedule, zones, self._now_s)
+        self._accounts.take(self._schedule, {*filter(self._has_devices, self._steerings)}, self._now_s)
         self._server.keep_only({*self._accounts.by_mrid})
         self._has_polled.set()
 
     async def _follow(self, zone: str, steering: Steering) -> None:
         async def turn() -> None:
-            while self._desk and steering.is_due(self._latest[zone]) and not self._closed.is_set():
+            while self._desk and self._has_devices(zone) and steering.is_due(self._latest[zone]):
+                if self._closed.is_set():
+                    return
                 self._turns[cell := self._desk.cell_of(zone)] += 1
                 try:
                     do_others_wait = partial(self._has_a_queue, cell)
@@ -120,6 +121,10 @@ class Client:
 
         while not self._closed.is_set():
             await asyncio.sleep(_TURN_S if await self._attempt("follow", turn, zone=zone) else self._retry_s)
+
+    def _has_devices(self, zone: str) -> bool:
+        """Its figures also show those that a switching has put there."""
+        return bool(self._desk and self._desk.has_devices(zone)) or self._latest[zone].quality != Quality.UNREAD
 
     def _has_a_queue(self, cell: Hashable) -> bool:
         return self._turns[cell] > _ZONES_AT_ONCE
@@ -154,9 +159,7 @@ class Client:
 
     async def _post(self) -> None:
         for zone in self._zones:
-            await self._attempt(
-                "post", partial(self._server.post_reading, zone, self._readings.latest()[zone]), zone=zone
-            )
+            await self._attempt("post", partial(self._server.post_reading, zone, self._latest[zone]), zone=zone)
 
 
 def _source_for(settings: Ieee2030Settings, zone: str) -> Source:

@@ -1,5 +1,6 @@
 """The requests to a utility's server, and what its resources mean here."""
 
+import asyncio
 import hashlib
 import time
 from http import HTTPStatus
@@ -31,6 +32,8 @@ _UNITS = {"kw": 38, "kvar": 63}  # watts and vars
 _ROLE_DER, _KIND_POWER, _INSTANTANEOUS, _RECEIVED_FROM_CUSTOMER = b"\x00\x49", 37, 12, 19
 _QUALITY_FLAGS = {Quality.GOOD: b"\x00\x01", Quality.PARTIAL: b"\x00\x10"}  # valid, and questionable
 _GONE_AFTER_S = 5.0  # for which a default must be missing in every poll
+_OTHERS_LIST_S = 5.0  # for which it waits for the controls of a program that it does not follow
+RETRY_S = 10.0
 
 
 class Refusal(Exception):
@@ -81,9 +84,10 @@ class Server:
             if tables:
                 await self._read_default(key, program.default_dercontrol_link)
             try:
-                link = program.dercontrol_list_link
-                _, self._lists[key] = await self._resources.listed(link, sep.DercontrolList, "dercontrol")
-            except NotFound:
+                await self._read_controls(key, program.dercontrol_list_link, None if tables else _OTHERS_LIST_S)
+            except Exception as error:  # whatever is wrong with another program must hold up none that it follows
+                if tables and not isinstance(error, NotFound):
+                    raise
                 unfound.append(program.description or key.hex())
                 is_whole &= not tables
             self._controls |= {control.m_rid.value.hex(): control for control in self._lists.get(key, ())}
@@ -134,7 +138,7 @@ class Server:
         await self._http.close()
 
     async def _assigned(self) -> tuple[dict[bytes, Any], bool]:
-        """This end device's programs, by mRID, and whether none that it follows can be in a list that is not found."""
+        """This end device's programs, by mRID, and whether none that it follows can be in an unreadable list."""
         resources = self._resources
         capability = await resources.get(self._settings.url.path or "/dcap", sep.DeviceCapability)
         self._mirror_list = capability.mirror_usage_point_list_link and capability.mirror_usage_point_list_link.href
@@ -143,7 +147,7 @@ class Server:
         _, devices = await resources.listed(capability.end_device_list_link, sep.EndDeviceList, "end_device")
         if not (device := next((each for each in devices if (each.l_fdi or b"").hex() == self.lfdi), None)):
             raise InputError(f"it lists no end device with the LFDI {self.lfdi}: have the utility register that")
-        lists, rates_s, unfound = dict[bytes, list[Any]](), [capability.poll_rate], dict[bytes, NotFound]()
+        lists, rates_s, unfound = dict[bytes, list[Any]](), [capability.poll_rate], dict[bytes, Exception]()
         link = device.function_set_assignments_list_link
         for each in (await resources.listed(link, sep.FunctionSetAssignmentsList, "function_set_assignments"))[1]:
             try:
@@ -151,13 +155,15 @@ class Server:
                     each.derprogram_list_link, sep.DerprogramList, "derprogram"
                 )
                 rates_s += [page.poll_rate for page in pages]
-            except NotFound as error:
+            except Exception as error:  # it may have none of ours
                 unfound[each.m_rid.value] = error
         if unfound and not lists:
             raise unfound.popitem()[1]
         self._warn("programs_not_found", [key.hex() for key in unfound])
         names = {name for programs in lists.values() for program in programs for name in _names_of(program)}
         is_whole = not unfound or all(each.name.casefold() in names for each in self._settings.program)
+        if not is_whole:  # the list that is missing may be the one that asks for frequent polls
+            rates_s += [self.poll_s or RETRY_S, RETRY_S]
         self.poll_s, self._assignments = min(rates_s), {key: self._assignments.get(key, []) for key in unfound} | lists
         return {program.m_rid.value: program for own in self._assignments.values() for program in own}, is_whole
 
@@ -168,6 +174,10 @@ class Server:
         least_s, most_s = told_s - time.time(), told_s + 1 - asked_s
         if not least_s <= self._lead_s <= most_s:
             self._lead_s = (least_s + most_s) / 2
+
+    async def _read_controls(self, key: bytes, link: Any, wait_s: float | None) -> None:
+        async with asyncio.timeout(wait_s):
+            _, self._lists[key] = await self._resources.listed(link, sep.DercontrolList, "dercontrol")
 
     async def _read_default(self, key: bytes, link: Any) -> None:
         try:

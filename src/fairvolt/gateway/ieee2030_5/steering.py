@@ -21,6 +21,7 @@ class Steering:
         self.agreement: Agreement | None = None
         self._doubted: Schedule | None = None
         self._in_a_row, self._seen = 0, tuple[bool, float | None]((False, None))
+        self._reading = Reading.unread()  # the last
         self._due_s, self._grounds = 0.0, tuple[Hashable, ...]()
 
     @property
@@ -31,7 +32,9 @@ class Steering:
         """Its figures show, at no cost, that somebody has changed the limit or that the zone has come back."""
         schedule, seen = self._schedule(), (reading.quality == Quality.UNREAD, reading.figures["limit"])
         if self._desk.is_through_a_box:  # where a look takes airtime, and figures often come late or in part
-            seen = self._seen = seen if reading.quality == Quality.GOOD else self._seen
+            is_telling = reading.quality == Quality.GOOD or _has_only_the_limit_changed(self._reading, reading)
+            seen = self._seen = seen if is_telling else self._seen
+            self._reading = reading
         wanted = schedule.wanted(self._zone, time.time() + schedule.lead_s)
         grounds = wanted, schedule.is_whole, round(schedule.lead_s), seen
         if grounds != self._grounds or self._doubted not in (None, schedule):
@@ -77,3 +80,10 @@ class Steering:
             return _BATCH_S * (self._in_a_row > _MOST_IN_A_ROW)
         is_waiting = listing.why_partial and not self._desk.is_through_a_box  # where a look costs no airtime
         return min(turn.good_for_s - (time.time() - listing.now_s), _BATCH_S if is_waiting else _LOOK_AGAIN_S)
+
+
+def _has_only_the_limit_changed(before: Reading, after: Reading) -> bool:
+    """A zone with a dead box is `partial` for good."""
+    if not before.quality == after.quality == Quality.PARTIAL:
+        return False
+    return before.figures["measured"] == after.figures["measured"] and before.figures["limit"] != after.figures["limit"]

@@ -129,7 +129,9 @@ function offerRoom(onText, choose) {
   closeWhenLeft(byId("found"), byId("find"));
   byId("find").onkeydown = async ({ key }) => {
     const { text, found } = (key === "Enter" && (await search())) || {};
-    if (zoneRows.has(text) && text) [byId("found").hidden] = [true, choose(text)];
+    const isAlike = (name) => name.toLowerCase() === text?.toLowerCase() && !found.includes(text);
+    const zone = zoneRows.has(text) ? text : [...zoneRows.keys()].find(isAlike);
+    if (zone) [byId("found").hidden] = [true, choose(zone)];
     else if (text) pick(found[0] ?? text); // one that was installed since is in no table
   };
   byId("giving").onsubmit = (event) => event.preventDefault();
