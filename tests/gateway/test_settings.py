@@ -59,7 +59,7 @@ def test_a_zone_keeps_its_indices_whatever_others_there_are_and_its_name_stays_t
 def test_figures_are_unread_once_polls_have_stopped(site, monkeypatch):
     row = dict.fromkeys(Readings(site.folder, None, ["A"], 1, {}).latest()["A"].figures, 1)
     row |= {"zone": "A", "state": "ok", "dark": 0, "opted_out": 0}
-    monkeypatch.setattr("fairvolt.gateway.readings.fleet_standing", lambda *_, **__: ([row], {}, [], 0))
+    monkeypatch.setattr("fairvolt.gateway.readings.fleet_standing", lambda *_, **__: ([row], {}, [], 0, ()))
     (readings := Readings(site.folder, None, ["A"], 1, {})).poll()
     assert readings.latest()["A"].quality == Quality.GOOD
     monkeypatch.setattr("fairvolt.gateway.readings.time.monotonic", lambda: 1e12)

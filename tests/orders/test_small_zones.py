@@ -99,3 +99,15 @@ def test_with_all_neighbors_down_the_answer_counts_the_zones_own_disks(street, m
 def test_neighbors_do_not_stand_in_for_a_box_of_the_zone(street, members):
     street.latest[0].frozen = True
     assert give(street, members, {"order": "pause", "id": "crew"})["status"] == "retry"
+
+
+def test_only_its_guests_are_asked_about_a_zone_that_has_no_box_yet(monkeypatch):
+    def replies_of(_, __, box, messages, deadline_s):
+        asked.extend((box, message["zone"]) for message in messages.values())
+        return {at: {"status": "heard", "devices": [], "other_zones": [7] * (box == 2)} for at in messages}
+
+    monkeypatch.setattr(order_list, "replies_of", replies_of)
+    client = SimpleNamespace(has_agents=True, hosts=range(4), operator_keys=[], roster=Roster())
+    asked, zones = [], {f"F{number}": Zone(number, {}, [0, 1, 2] * (number == 0)) for number in range(50)}
+    views = order_list.view_zones(client, zones, 0)
+    assert sorted(asked) == [(0, 0), (1, 0), (2, 0), (2, 7), (3, 1)] and len(views["F7"].replies) == 1

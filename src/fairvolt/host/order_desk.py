@@ -118,6 +118,8 @@ def answer_orders(
     answer["devices"] = states.of(rows, flags, request.facts, request.is_brief, request.focus)
     if relays:
         answer["relays"] = [{"saved": all(facts.is_saved(each, fact) for fact in request.facts)} for each in relays]
+    if not node.keeping.stores and (other_zones := states.other_zones()):
+        answer["other_zones"] = other_zones
     if is_news:
         held, left_out = _in_focus(node, hosts, request, running, now_s)
     answer["signed"] = [fact.encode().hex() for fact in held]

@@ -7,7 +7,7 @@ import numpy as np
 
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.focus import Focus
-from fairvolt.control.orders.order import OrderKind, member_named
+from fairvolt.control.orders.order import OrderKind, member_named, needs_signature
 from fairvolt.units import STEPPER, Array
 
 if TYPE_CHECKING:
@@ -28,6 +28,11 @@ class OrderStates:
 
     def is_of_steppers(self, zone: int) -> bool:
         return zone in self._zones[self._steppers]
+
+    def other_zones(self) -> list[int]:
+        """Of a box: those beside its own by the tables, that it is in or holds orders of."""
+        orders = filter(needs_signature, self._node.facts.held_by(self._node.ids.item(0)).values())
+        return sorted({*self._zones.tolist(), *(fact.zones[0] for fact in orders)}.difference(self._homes.tolist()))
 
     def concerned(self, zone: int, given: Sequence[Fact]) -> tuple[Array, Array]:
         """The rows that the zone's orders or the `given` ones may bind, and the `_FLAGS` of each as bits."""

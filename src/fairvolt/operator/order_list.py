@@ -64,9 +64,13 @@ def view_zones(
         name: zone.hosts if client.has_agents else client.hosts_around(zone.hosts) for name, zone in zones.items()
     }
     if is_urgent and (mesh := client.mesh_rounds()):
-        keepers, relays = {name: mesh.sample(hosts) for name, hosts in keepers.items()}, {}
+        keepers, relays, unbuilt = {name: mesh.sample(hosts) for name, hosts in keepers.items()}, {}, {}
     else:
         relays = _relays_of_small_zones(client, zones)
+        # The orders of a zone with no box yet are on its guests. Each box is asked something, and says if it is one.
+        unbuilt = {zones[name].number: name for name in relays if not zones[name].hosts}
+        for name in [*unbuilt.values()][:1]:
+            relays[name] = {*client.hosts}.difference(*keepers.values(), *relays.values())
         keepers |= {name: [*keepers[name], *boxes] for name, boxes in relays.items()}
     replies: dict[str, dict[int, Json]] = {name: {host: {} for host in hosts} for name, hosts in keepers.items()}
     views, operator_keys = dict[str, ZoneView](), client.operator_keys
@@ -79,6 +83,10 @@ def view_zones(
             list(pool.map(ask, zones_on, zones_on.values()))
             views |= {name: ZoneView(zones[name], [*replies[name].values()], operator_keys) for name in keepers}
             keepers = {name: hosts for name in keepers if (hosts := _to_ask_again(views[name]))}
+            if guests := _unasked_guests(replies, unbuilt):
+                relays |= {name: relays[name] | boxes for name, boxes in guests.items()}
+                keepers = {name: [*keepers.get(name, ()), *guests.get(name, ())] for name in {*keepers, *guests}}
+                continue
             if not keepers or time.monotonic() + PAUSE_S >= deadline_s:
                 return views
             time.sleep(PAUSE_S)
@@ -104,18 +112,21 @@ def described_orders(client: Client, views: Mapping[str, ZoneView]) -> list[Json
 
 
 def _relays_of_small_zones(client: Client, zones: Mapping[str, Zone]) -> dict[str, set[int]]:
-    """One or two boxes may all be on empty disks. Their neighbors then have the orders.
-
-    The orders of a zone with no box yet are on those that a switching has put there.
-    """
+    """One or two boxes may all be on empty disks. Their neighbors then have the orders."""
     small = {name: zone.hosts for name, zone in zones.items() if client.has_agents and len(zone.hosts) <= OTHER_COPIES}
     if not small:
         return {}
     neighbors_of = client.roster.neighbors_of
-    return {
-        name: {each for box in own for each in neighbors_of(box) or ()} - {*own} if own else {*client.hosts}
-        for name, own in small.items()
-    }
+    return {name: {each for box in own for each in neighbors_of(box) or ()} - {*own} for name, own in small.items()}
+
+
+def _unasked_guests(replies: Mapping[str, Mapping[int, Json]], unbuilt: Mapping[int, str]) -> dict[str, set[int]]:
+    guests = defaultdict[str, set[int]](set)
+    for box, reply in (each for own in replies.values() if unbuilt for each in own.items()):
+        for name in map(unbuilt.get, reply.get("other_zones", ())):
+            if name and box not in replies[name]:
+                guests[name].add(box)
+    return guests
 
 
 def _needs_history(view: ZoneView) -> bool:
