@@ -9,6 +9,7 @@ pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 from drill_agents import Street
+from orders.test_new_tables import FIRST_ZONE, IDS, TABLES, Running
 from orders.test_order_facts import KEY
 from rigs.drills.agent_links import LinkedStreet
 
@@ -18,6 +19,8 @@ from fairvolt.operator import order_list
 from fairvolt.operator.giving import Giving
 from fairvolt.operator.roster import Roster
 from fairvolt.operator.spreading import _Progress
+from fairvolt.operator.zone_clock import ZoneClock
+from fairvolt.operator.zone_view import ZoneView
 from fairvolt.units import SOLAR
 from fairvolt.wire.zones import Zone
 
@@ -111,3 +114,10 @@ def test_only_its_guests_are_asked_about_a_zone_that_has_no_box_yet(monkeypatch)
     asked, zones = [], {f"F{number}": Zone(number, {}, [0, 1, 2] * (number == 0)) for number in range(50)}
     views = order_list.view_zones(client, zones, 0)
     assert sorted(asked) == [(0, 0), (1, 0), (2, 0), (2, 7), (3, 1)] and len(views["F7"].replies) == 1
+
+
+def test_an_order_that_runs_out_while_a_silent_box_is_awaited_is_not_listed_as_endless():
+    (running := Running(TABLES)).give("pause", id="brief", for_s=20)
+    view = ZoneView(FIRST_ZONE, [running.node.take_orders(parse_orders({"zone": 0}), IDS)])
+    (row,) = order_list._described(view, ZoneClock(100.0, 100.0), lambda _: False)
+    assert (row["state"], row["left_s"]) == (order_list.IN_FORCE, 0)

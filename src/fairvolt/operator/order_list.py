@@ -167,7 +167,7 @@ def _described(view: ZoneView, clock: ZoneClock, is_void: Callable[[Fact], bool]
         row["left_s"] = round(order.until_s - now_s, 1) if order.stands(now_s) and order.until_s else None
         row["obeyed_by"] = sum(obeying[id_] for id_ in listed_ids(order))
         if row["state"] == RAN_OUT and row["obeyed_by"] and now_s > (order.until_s or 0) + 1:  # by their own clocks
-            row["state"] = IN_FORCE
+            row |= {"state": IN_FORCE, "left_s": 0.0}
         if order.kind == OrderKind.LIMIT and order.stands(now_s):
             row |= {"binds": order == binding} | clock.described(order)
         if order.kind == OrderKind.OPT_OUT:
