@@ -1,6 +1,7 @@
 """A host speaks only of the switches on its own maps, and its revocation takes back what it said."""
 
 import random
+from itertools import count
 
 import numpy as np
 import pytest
@@ -79,9 +80,9 @@ class Cell:
         self.run()
         return answer
 
-    def revoke(self):
+    def revoke(self, *others):
         del self.hosts[THIEF]
-        self.keyrings[0].take_revocations(AUTHORITY.signed(Revocations().without([THIEF])))
+        self.keyrings[0].take_revocations(AUTHORITY.signed(Revocations().without([THIEF, *others])))
         return self.run()
 
     def run(self):
@@ -175,8 +176,30 @@ def test_what_a_drained_host_had_heard_outlasts_its_revocation():
     assert cell.revoke() == {True}
 
 
+@pytest.mark.parametrize("is_handed_over", [False, True])
+def test_a_host_keeps_its_own_word_though_many_others_have_signed_that_report(is_handed_over):
+    everybody = range(20)
+
+    def outranking(version):
+        own = max(word_of(host, True, version) for host in (0, 1))
+        return [host for host in everybody[3:] if word_of(host, True, version) > own]
+
+    version = next(each for each in count(1) if len(outranking(each)) > 8)
+    cell = Cell(speakers=everybody)
+    for host in () if is_handed_over else (0, 1):
+        cell.tell(host, True, version)
+    for word in sorted(word_of(host, True, version) for host in outranking(version)):
+        cell.plant(word)
+    if is_handed_over:
+        cell.speakers = Speakers((0, 1), everybody)
+        cell.restart(0, 1)
+    assert cell.revoke(*everybody[3:]) == {True}
+    cell.start(0)
+    assert cell.run() == {True}
+
+
 def test_a_flood_of_words_crowds_out_only_its_authors_own():
-    words = Words(MachineSignatory(keyring_of(0)).author)
+    words = Words(MachineSignatory(keyring_of(0)))
     words.add(true := word_of(1, True, 1))
     for zone in range(50):
         lie = state(False, 9)._replace(zones=(zone + 5,) * (1 + 40 * (zone % 20)))

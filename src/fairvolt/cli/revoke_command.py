@@ -30,10 +30,8 @@ def main(args: argparse.Namespace) -> int:
         keeper.revoke(holders)
         with sending("Repeat it"):
             code = key_commands.report(args, keeper.spread(deadline_s), harmless(f"revoked {', '.join(args.names)}"))
-    if min(holders) < FIRST_PERSON and keeper.machines[0].is_box:
-        print("  A switch's state now counts only if another box has it at first hand. Check with `fairvolt status`.")
-    elif min(holders) < FIRST_PERSON:
-        print("  If it was stolen, tell each switch's state again, and check its neighbors with `fairvolt status`.")
+    if min(holders) < FIRST_PERSON:
+        print("  Any state of a switch that only a revoked machine had signed is void. Check with `fairvolt status`.")
     if keeper.why_outdated:
         print(f"  Some machines were not told, and learn it from their peers, since {keeper.why_outdated}.")
     return code

@@ -24,7 +24,7 @@ class MachineSignatory:
     """Implements `switch_words.Signatory`."""
 
     def __init__(self, keyring: Keyring) -> None:
-        self._keyring = keyring
+        self._keyring, self.number = keyring, keyring.credential.number
         self.revocations = keyring.revocations  # as last tended: a letter may have come in before any later ones
 
     def signed(self, state: Fact, teller: tuple[int, ...] = ()) -> Fact:

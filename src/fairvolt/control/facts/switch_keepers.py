@@ -27,7 +27,7 @@ _SIGNS = 0  # the subject of the statement by which a host says that it signs
 
 class _Keeper:
     def __init__(self, facts: Facts, signatory: Signatory) -> None:
-        self._facts, self._signatory, self._words = facts, signatory, Words(signatory.author)
+        self._facts, self._signatory, self._words = facts, signatory, Words(signatory)
         facts.vouched = self._vouched
 
     def _vouched(self, fact: Fact, held: Fact | None, is_first_hand: bool) -> Fact | None:

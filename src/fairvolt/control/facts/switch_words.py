@@ -6,7 +6,7 @@ The word lies in the fact's value, which still ends in the state. So an earlier 
 
 import struct
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from enum import IntEnum
 from typing import NamedTuple, Protocol
 
@@ -65,6 +65,8 @@ def word_in(fact: Fact) -> Word | None:
 
 
 class Signatory(Protocol):
+    number: int  # this machine's
+
     def signed(self, state: Fact, teller: tuple[int, ...] = ()) -> Fact:
         """As this machine's own word, or as hearsay if it has a `teller`."""
 
@@ -75,12 +77,18 @@ class Signatory(Protocol):
         """None unless it is rightly signed, and no revocation has ended it."""
 
 
+class _Slot(NamedTuple):
+    author: int
+    is_hearsay: bool
+    first_zone: int
+
+
 class Words:
     """Each author's latest word on each switch. When a lie ends, the state that it had displaced is still here."""
 
-    def __init__(self, author: Callable[[Fact], int | None]) -> None:
-        self._author = author
-        self._words: dict[int, dict[tuple[int, bool, int], Fact]] = {}  # by subject; by author, hearsay and first zone
+    def __init__(self, signatory: Signatory) -> None:
+        self._author, self._machine = signatory.author, signatory.number
+        self._words: dict[int, dict[_Slot, Fact]] = {}  # by subject
 
     def __iter__(self) -> Iterator[int]:
         return iter([*self._words])
@@ -96,11 +104,10 @@ class Words:
         if (author := self._author(fact)) is None or not (word := word_in(fact)):
             return False
         fact, own = word.fact(), self._words.setdefault(fact.subject, {})
-        if (held := own.get(slot := (author, word.grade == Grade.HEARSAY, fact.zones[0]))) and held >= fact:
+        if (held := own.get(slot := _Slot(author, word.grade == Grade.HEARSAY, fact.zones[0]))) and held >= fact:
             return False
         own[slot] = fact
-        while (taken := _bytes_by_author(own)).total() > _ROOM_BYTES:  # so a thief crowds out only its own
-            del own[min(own, key=lambda each: (taken[each[0]] <= _SHARE_BYTES, not each[1], own[each]))]
+        self._make_room(own)
         return slot in own
 
     def drop_void(self) -> None:
@@ -108,13 +115,22 @@ class Words:
             for slot in [slot for slot, fact in own.items() if self._author(fact) is None]:
                 del own[slot]
 
+    def _make_room(self, words: dict[_Slot, Fact]) -> None:
+        """A thief crowds out only its own. This machine's go last, since all the other authors may be revoked."""
+        while (taken := _bytes_by_author(words)).total() > _ROOM_BYTES:
+            worth = {
+                slot: (taken[slot.author] <= _SHARE_BYTES, slot.author == self._machine, not slot.is_hearsay, fact)
+                for slot, fact in words.items()
+            }
+            del words[min(worth, key=worth.__getitem__)]
+
 
 def words_in(content: bytes, subject: int) -> Iterable[Fact]:
     return (fact for fact in decoded(content) if fact.key == (FactKind.SWITCH, subject))
 
 
-def _bytes_by_author(words: dict[tuple[int, bool, int], Fact]) -> Counter[int]:
+def _bytes_by_author(words: dict[_Slot, Fact]) -> Counter[int]:
     taken = Counter[int]()
-    for (author, *_), fact in words.items():
-        taken[author] += len(fact.encode())
+    for slot, fact in words.items():
+        taken[slot.author] += len(fact.encode())
     return taken
