@@ -12,8 +12,7 @@ from fairvolt.control.batch.rows import bytes_of
 from fairvolt.control.frames import FRAME_LIMIT_BYTES
 from fairvolt.control.mesh.names import count_names
 from fairvolt.units import Array
-
-WORD = np.dtype("<u4")
+from fairvolt.wire.row_changes import WORD
 
 _WORD_BYTES = WORD.itemsize
 _PADDING = 1 << 31  # in place of a mask, up to the end of a datagram
