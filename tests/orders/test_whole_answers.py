@@ -161,6 +161,16 @@ def test_a_limit_exits_with_3_if_an_engaged_system_cannot_follow_it(office, monk
     assert office.do("limit", "40%", "--zone", office.zone)[0] == code
 
 
+def test_a_limit_with_no_end_exits_with_3_if_a_system_keeps_it_only_while_its_box_runs(office, monkeypatch):
+    def reply(host, request, of_host=office._reply):
+        answer = of_host(host, request)
+        return answer | {"devices": [each | {"not_stored": host == 0} for each in answer["devices"]]}
+
+    monkeypatch.setattr(office, "_reply", reply)
+    code, said = office.do("limit", "40%", "--zone", office.zone, "--standing")
+    assert (code, "acknowledged: limit" in said, "only while their boxes run" in said) == (3, True, True)
+
+
 def test_through_a_box_of_another_zone_the_first_question_brings_the_pause():
     def ask(calls, *_):
         asked.extend(each.message for each in calls)

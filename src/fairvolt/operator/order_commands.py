@@ -111,8 +111,9 @@ def order(args: argparse.Namespace, kind: str, period: "Period | None" = None, *
 
 
 def _leaves_some_out(answer: Json) -> bool:
-    """Whether an acknowledged order does not bind some device. Nobody expects that of a box that only watches."""
-    return bool(answer.get("unreached") or {*answer.get("cannot_limit", ())}.difference(answer.get("only_watch", ())))
+    """Whether an acknowledged order does not bind some device for as long as it says."""
+    free = {*answer.get("cannot_limit", ())}.difference(answer.get("only_watch", ()))  # nobody expects it of those
+    return bool(free or answer.get("unreached") or answer.get("not_stored"))
 
 
 def _that_matter(givings: "list[Giving]", answers: Iterable[Json], is_to_all: bool) -> Iterator[tuple[str, Json]]:
