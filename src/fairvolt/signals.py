@@ -55,6 +55,7 @@ class Action(IntEnum):
     The first of an epoch counts from the output, and is refused if that has since moved over a step away from it.
     A standby curve may never rest, so there such a command ramps on from where the vars now are. A command that was
     past the ramp when it was made is taken as it comes, so that the audit sees it.
+    A SET whose `position` is STAY leaves an inverter on its own settings, and commits only its version.
 
     CURVE stores a standby curve, on the terms of a SET and from a record that is no older than the inverter's. It
     has the curve in place of `kw` and `kvar`, and prolongs no command.
@@ -71,6 +72,7 @@ class Action(IntEnum):
 
 # The wires that a lease is meant for. A regulator ignores one for the others, whose steps would go the wrong way.
 FED_AS_USUAL, FED_FROM_BEHIND = 1, 2
+STAY = -128  # the `position` of a SET that needs no set-point: see `Action`. No tap has it
 
 COMMAND = np.dtype(
     [

@@ -12,7 +12,7 @@ from fairvolt.grid.answered import Outputs, Shown, is_overtaken
 from fairvolt.grid.inverters import ABSURD_KW
 from fairvolt.grid.motion import Motion
 from fairvolt.grid.power_limits import AskedLimits
-from fairvolt.signals import COMMAND, NO_DIGEST, Action
+from fairvolt.signals import COMMAND, NO_DIGEST, STAY, Action
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 _NEVER = -(2**40)
@@ -206,7 +206,12 @@ def _accept(
             continue
 
         newer, is_first = command["version"] > plates.version[row], command["epoch"] != held.epoch[row]
-        if refusal == _ACCEPTED and (is_first or held.on_standby[row]):
+        stays = action == _SET and refusal == _ACCEPTED and _stays(held, row, command)
+        if stays:
+            # The controller has left room for one step inside the new rating.
+            most_kvar = abs(shown.cmd_kvar[command["tick"] % COMMAND_LIFE_TICKS, row]) + held.ramp_step[row]
+            refusal = _OVERTAKEN if newer and abs(held.set_point[1, row]) > most_kvar else _ACCEPTED
+        elif refusal == _ACCEPTED and (is_first or held.on_standby[row]):
             slot, step = command["tick"] % COMMAND_LIFE_TICKS, held.ramp_step[row]
             from_kvar = outputs.kvar[row] if is_first else held.set_point[1, row]
             shown_kvar = shown.kvar[slot, row] if is_first else shown.cmd_kvar[slot, row]
@@ -226,6 +231,8 @@ def _accept(
             plates.version[row], plates.scale[row] = command["version"], command["scale"]
             plates.enrolled[row] = command["enrolled"] != 0
             commits += 1
+        if stays:
+            continue
         if held.on_own_settings[row] and not plates.enrolled[row]:  # no controller has a say in it
             kw, kvar = held.set_point[0, row], held.set_point[1, row]
         _hold(held, row, command, kw, kvar, now_tick)
@@ -242,6 +249,13 @@ def _refusal(plates: Plates, held: SetPoints, row: int, command: Any, now_tick: 
     if not now_tick - COMMAND_LIFE_TICKS < cited_tick <= now_tick:
         return _STALE
     return _OUTDATED if cited_tick < held.echoed_since_tick[row] else _ACCEPTED
+
+
+@inlined
+def _stays(held: SetPoints, row: int, command: Any) -> bool:
+    """On its own settings. Another command may have taken over from them in this very tick."""
+    has_lapsed = held.cited_tick[row] + COMMAND_LIFE_TICKS < command["tick"]
+    return bool(command["position"] == STAY and held.on_own_settings[row] and has_lapsed)
 
 
 @compiled

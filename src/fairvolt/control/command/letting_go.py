@@ -3,8 +3,8 @@
 from fairvolt.control.command.resumption import holds_no_standby_curve
 from fairvolt.control.inverter.device import Standing
 from fairvolt.control.orders.wind_down import has_vars_to_unwind
-from fairvolt.signals import ON_STANDBY, Action, shown_curves
-from fairvolt.units import Array
+from fairvolt.signals import ON_STANDBY, STAY, Action, shown_curves
+from fairvolt.units import KVAR_SHARE, TICK_S, Array
 
 
 def is_on_own_settings(measured: Array, settings: Array) -> Array:
@@ -16,6 +16,14 @@ def may_let_go(commands: Array, measured: Array, settings: Array, standing: Stan
     is_unwound = ~has_vars_to_unwind(measured, settings) | (measured["position"] >= ON_STANDBY)
     is_routine = standing.member & (standing.scale >= standing.inverter_scale) & (commands["action"] == Action.SET)
     return _has_only_own_curve(measured, settings) & is_unwound & is_routine
+
+
+def leave_on_own_settings(commands: Array, measured: Array, settings: Array, standing: Standing, idle: Array) -> None:
+    """In place. A new rating needs no set-point where the inverter's own curves are a ramp's step inside it."""
+    kvar = abs(measured["cmd_kvar"]) + settings["ramp_kw_s"] * TICK_S
+    fits = kvar <= KVAR_SHARE * settings["kva"] * standing.scale
+    fits &= abs(measured["cmd_kw"]) <= settings["kw"] * standing.scale
+    commands["position"][idle & fits & standing.member & is_on_own_settings(measured, settings)] = STAY
 
 
 def end_commands(commands: Array, measured: Array, settings: Array, letting_go: Array) -> Array:

@@ -1,0 +1,32 @@
+"""A paused inverter stays on its own curves while its rating changes, unless they are outside the new one."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from rigs.runs.ordered_zones import NAMES, NOON, Ordered, crash, order, sunny
+
+from fairvolt.units import COMMAND_LIFE_TICKS
+
+
+def changed_in_a_pause(scale, *events):
+    change = {"at_s": 40, "kind": "capacity", "devices": NAMES, "scale": scale}
+    run = Ordered(
+        sunny(60, order(5, "pause"), *events, change, inverters=replace(NOON.inverters, own_curve="ieee1547"))
+    )
+    assert np.allclose(run.column("scale", 45, 60), scale)
+    assert [name for name, promise in run.summary["promises"].items() if promise["counts"]] == []
+    return run
+
+
+@pytest.mark.parametrize("scale", [0.95, 1.05])
+@pytest.mark.parametrize("events", [[], [crash(20, NAMES, 3)]], ids=["steady", "restarted"])
+def test_a_slight_change_gives_no_command_and_puts_no_customer_out_of_band(scale, events):
+    run = changed_in_a_pause(scale, *events)
+    assert run.column("v_pu", 35, 60).max() < 1.05
+    assert run.column("command_age_ticks", 35, 60).min() > COMMAND_LIFE_TICKS
+
+
+def test_a_deep_cut_ramps_into_its_rating_and_then_lets_go():
+    ages = changed_in_a_pause(0.1).column("command_age_ticks", 40, 60)
+    assert ages[:20].min() <= COMMAND_LIFE_TICKS < ages[100:].min()
