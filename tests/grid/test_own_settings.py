@@ -11,6 +11,7 @@ import fairvolt
 from fairvolt.grid.sensors import fixed_errors_pu
 from fairvolt.scenario.own_curves import BUILT_IN, OwnCurve
 from fairvolt.scenario.write import write_scenario
+from fairvolt.signals import ON_STANDBY, STAY
 
 ROOF = {"bus": 0, "kind": "solar", "kva": 12, "kw": 10, "ramp_kw_s": 5}
 OWN_KVAR = -0.44 * 12 / 3  # at 1.04 pu
@@ -101,3 +102,15 @@ def test_a_run_opens_at_rest_and_controllers_take_over_without_a_gap():
     run = fairvolt.simulate(fitted(noon, own_curve="ieee1547"), jobs=1)
     kvar = run.devices().groupby("t_s").q_kvar.sum()
     assert kvar.max() < 0.8 * kvar.iloc[0] < 0 and run.summary["out_of_band_bus_s"] == 0
+
+
+@pytest.mark.parametrize(("late_ticks", "version", "taken"), [(0, 1001, 1001), (15, 1001, 0), (15, 0, 0)])
+def test_a_rating_that_needs_no_set_point_never_takes_over_and_waits_if_the_vars_have_grown(late_ticks, version, taken):
+    driver = Driver(roofs(event(1, "source", buses=[0], to=1.08)))
+    driver.step(12)
+    commands = driver.commands(position=STAY, version=version, scale=0.95, enrolled=1)
+    before = driver.step(late_ticks)["cmd_kvar"].copy()
+    driver.send(commands)
+    measured = driver.step()
+    assert (measured["version"] == taken).all() and (measured["position"] >= ON_STANDBY).all()
+    assert (measured["cmd_kvar"] < before).all()
