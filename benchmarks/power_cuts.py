@@ -28,7 +28,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from rigs.processes.changing_fleet import Hosts, cloudy_town
 from rigs.processes.real_cluster import fairvolt, until
 
-from fairvolt.cluster.grid_process.last_save import note_path
+from fairvolt.host.last_save import note_path
 from fairvolt.operator.client import Client
 from fairvolt.wire.folder import ClusterFolder
 

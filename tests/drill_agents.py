@@ -1,5 +1,6 @@
 """A street of agents in virtual time, with the real `AgentNode`. Every write and every answer is judged."""
 
+import itertools
 import random
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -17,11 +18,13 @@ from fairvolt.agent.state import ReplicatedState
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.host.api_messages import parse_request
+from fairvolt.host.last_save import LastSave
 from fairvolt.host.store import Disk, VirtualDisk
 from fairvolt.units import BATTERY, KVAR_SHARE, TICK_S
 
 KVA, KW = 7.6, 5.0
 ROUNDING = 1e-4
+_MACHINES = itertools.count()
 
 
 def copy_of(disk, device):
@@ -47,6 +50,7 @@ class Box:
     node: AgentNode
     driver: Driver
     epoch_before: int  # the highest that was in force when it started
+    machine: int
     frozen: bool = False
     inbox: list = field(default_factory=list)
     writes: int = 0
@@ -54,6 +58,8 @@ class Box:
 
 class Street:
     """Each device has an operator who repeats one request at a time until it is settled."""
+
+    notes = None  # a folder for its machines' notes. Without one, each start comes after a boot
 
     def __init__(self, count=4, reach=None, loss=0.2, seed=0, links=None):
         """The boxes stand in a row, and each hears those up to `reach` places away, unless `links` lists the pairs."""
@@ -72,6 +78,7 @@ class Street:
         self.boxes, self.serving, self.silent = [], {}, set()
         self.broken_links = []  # sets of two devices
         self.mail_sent = 0
+        self._machines = [next(_MACHINES) for _ in self.devices]  # on which each starts next
         self._open, self._later = {}, defaultdict(list)
         self._epochs, self._contents = [{0: None} for _ in self.devices], {}
         for device in self.devices:
@@ -86,11 +93,13 @@ class Street:
         driver = Driver(inverter, settings, state, self._clock, lambda registers: self._see_write(box, registers))
         driver.nameplate = Rating(KVA, KW)
         nonce = self.random.getrandbits(32)
-        node = AgentNode(settings, Slam, self.disks[device], state, driver, inherited, nonce)
+        machine = self._machines[device]
+        note = LastSave(self.notes and self.notes / str(machine))
+        node = AgentNode(settings, Slam, self.disks[device], state, driver, inherited, nonce, note)
         if device in self.witnesses:
             node.registry.planned = frozenset(self.neighbors[device])
             node.registry.has_old_list = device in self.old_lists
-        box = self.serving[device] = Box(device, node, driver, max(self._epochs[device]))
+        box = self.serving[device] = Box(device, node, driver, max(self._epochs[device]), machine)
         self.boxes.append(box)
         return box
 
@@ -98,6 +107,7 @@ class Street:
         """`disk` is `kept`, `lost`, or another one to put in."""
         if box := self.serving.pop(device, None):
             self.boxes.remove(box)
+            self._machines[device] = box.machine
         self.disks[device].crash(self.tick, {device}, "kept")
         if disk != "kept":
             self.disks[device] = VirtualDisk() if disk == "lost" else disk
@@ -107,8 +117,13 @@ class Street:
     def replace_box(self, device, disk=None):
         """The old one runs on, unless it is frozen. Returns it."""
         old, self.disks[device] = self.serving[device], disk or VirtualDisk()
+        self.boot(device)
         self.start(device)
         return old
+
+    def boot(self, device):
+        """Its next start finds no note."""
+        self._machines[device] = next(_MACHINES)
 
     def status(self, device):
         return self.serving[device].node.status(device)

@@ -8,9 +8,9 @@ from rigs.drills.grid_schedules import GRID, WAIT_TICKS, Schedule
 from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
 from rigs.processes.real_cluster import logged, until
 
-from fairvolt.cluster.grid_process import last_save
-from fairvolt.cluster.grid_process.last_save import LastSave, note_path, remove_idle_notes
 from fairvolt.control.registry.records import Request
+from fairvolt.host import last_save
+from fairvolt.host.last_save import LastSave, note_path, remove_idle_notes
 from fairvolt.operator.client import Client
 from fairvolt.wire.folder import ClusterFolder
 

@@ -10,6 +10,7 @@ from fairvolt.agent.commander import Order
 from fairvolt.agent.driver import Driver
 from fairvolt.agent.engagement import EngagementRequest, Engager
 from fairvolt.agent.export_level import BARRED_UNSEEN
+from fairvolt.agent.lineage import Lineage
 from fairvolt.agent.ratings import Rating
 from fairvolt.agent.roof_limits import limited, limits_among, verdicts
 from fairvolt.agent.set_points import Allowed
@@ -21,10 +22,11 @@ from fairvolt.control.mesh.census import Census
 from fairvolt.control.node import Node, Output
 from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.rating import METER_SHARE
-from fairvolt.control.registry.records import MOST_SCALE, Answer, BarredScales, Request
+from fairvolt.control.registry.records import MOST_SCALE, Answer, BarredScales, Entry, Request
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule
 from fairvolt.host.hosted_node import HostedNode
+from fairvolt.host.last_save import LastSave
 from fairvolt.host.open_radio import OpenRadio
 from fairvolt.host.order_desk import OrderRequest
 from fairvolt.host.store import Disk
@@ -51,9 +53,12 @@ class AgentNode(HostedNode):
         driver: Driver,
         inherited: Inheritance,
         nonce: int,
+        note: LastSave,
     ) -> None:
         fleet, placement = settings.fleet(), settings.placement()
         self.registry = AgentRegistry(fleet, placement, settings.seed, nonce, inherited)
+        self._lineage = Lineage(note, nonce, disk.load([settings.id]))
+        self.registry.follow_on_from(self._lineage.earlier_starts)
         core = Node(fleet, rule, placement, registry=self.registry, meter_share=METER_SHARE)
         core.census = Census() if rule.overhears else None
         self.open_radio = OpenRadio(core.ids, fleet.neighbors, core.frame_type, framing_for(fleet, rule))
@@ -117,6 +122,10 @@ class AgentNode(HostedNode):
         elif current and self.registry.holds_inverter and driver.order:  # or a derate would lapse meanwhile
             driver.order = driver.order._replace(at_s=now_s)
         return output
+
+    def _write(self, entries: list[Entry]) -> None:
+        self._lineage.before_writing(entries)
+        super()._write(entries)
 
     def _knows_limits(self) -> bool:
         """Any start may be on an old disk. It asks its neighbors only if its inverter may hold a limit."""

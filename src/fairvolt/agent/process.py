@@ -28,6 +28,7 @@ from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
 from fairvolt.host.api_messages import ENGAGE_PATH, MESH_METRICS_PATH, RELEASE_PATH
 from fairvolt.host.broadcast_link import BroadcastLink
+from fairvolt.host.last_save import LastSave, note_path, remove_idle_notes
 from fairvolt.host.metrics import Metrics, StepTimes
 from fairvolt.host.neighbor_link import NeighborLink
 from fairvolt.host.order_authors import admit_authors
@@ -45,6 +46,7 @@ from fairvolt.wire.endpoint import Endpoint
 from fairvolt.wire.group import Group
 from fairvolt.wire.service import RESTART_EXIT, Stop, give_way, usage
 
+_NOTE_KIND = "box"
 _GREETING_TICKS = 5
 _LEASES_PER_EPOCH = 1000
 _START_TICKS = 8 * TICKS_PER_S  # it keeps talking this long, so that its neighbors turn an earlier start of it away
@@ -102,7 +104,11 @@ class AgentProcess:
             disk = held.enter_context(contextlib.closing(SqliteDisk(data)))
             state = ReplicatedState(settings.id)
             self._driver = held.enter_context(contextlib.closing(Driver(settings, state, waiting=True)))
-            self._node = AgentNode(settings, rule, disk, state, self._driver, inherited, secrets.randbits(32))
+            remove_idle_notes(_NOTE_KIND)
+            # The note goes by the address, which only one process can hold.
+            address = "-".join(map(str, self._endpoint.address))
+            note = LastSave(note_path(settings.cluster, f"{settings.id}-{address}", _NOTE_KIND), data)
+            self._node = AgentNode(settings, rule, disk, state, self._driver, inherited, secrets.randbits(32), note)
             self._node.registry.is_held = self._witnessing.is_listening
             self._node.registry.planned = self._witnessing.planned
             self._node.registry.has_old_list = self._witnessing.has_old_list

@@ -10,7 +10,6 @@ import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.holders import Holders, next_holders
-from fairvolt.cluster.grid_process.last_save import LastSave
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection.own_data import OwnData
 from fairvolt.cluster.grid_process.recollection.recollection import Recollection
@@ -19,6 +18,7 @@ from fairvolt.cluster.grid_process.upgrade import LAST_OUT
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
 from fairvolt.grid.lasting import Memory
+from fairvolt.host.last_save import LastSave
 from fairvolt.host.shown import SAVING_GAP_TICKS
 from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure

@@ -22,7 +22,6 @@ from fairvolt.cluster.grid_process.head_start import HeadStart
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
-from fairvolt.cluster.grid_process.last_save import note_path
 from fairvolt.cluster.grid_process.leap_guard import LeapGuard
 from fairvolt.cluster.grid_process.names import NAME, OtherCells
 from fairvolt.cluster.grid_process.order_notes import answer_about_orders
@@ -55,6 +54,7 @@ from fairvolt.control.registry.placement import Placement
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.changeover import Changeover
+from fairvolt.host.last_save import note_path
 from fairvolt.logs import log
 from fairvolt.memory import give_memory_back, reuse_large_arrays
 from fairvolt.operator.request_labels import REQUEST_KINDS

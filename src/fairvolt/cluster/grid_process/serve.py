@@ -4,13 +4,13 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.head_start import HeadStart
-from fairvolt.cluster.grid_process.last_save import remove_idle_notes
 from fairvolt.cluster.grid_process.main import GridProcess
 from fairvolt.cluster.grid_process.onlooker import Onlooker
 from fairvolt.cluster.grid_process.record import ledger_path
 from fairvolt.cluster.grid_process.shelving import stage_in, stage_of
 from fairvolt.host.changeover import Changeover
 from fairvolt.host.handover_end import recalling_the_end
+from fairvolt.host.last_save import remove_idle_notes
 from fairvolt.host.placements import placements_of, shows_handover
 from fairvolt.wire import last_edition
 from fairvolt.wire.folder import ClusterFolder

@@ -112,6 +112,10 @@ class AgentRegistry(Registry):
         """Its record is current, and would take this as a change."""
         return self.is_current and self._owners[self._device].would_take(request)
 
+    def follow_on_from(self, starts: list[int]) -> None:
+        """Its disk has every epoch that these earlier starts of its box have granted."""
+        self._store.earlier_starts = starts
+
     def doubt(self) -> None:
         """At each lease. It neither acts nor answers until its witnesses confirm that no later start has taken over."""
         if self._has_had_lease:

@@ -13,7 +13,7 @@ from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.control.registry.views import NO_WITNESS, View
-from fairvolt.control.registry.witness_messages import Memory, Testimony, echo_in
+from fairvolt.control.registry.witness_messages import Memory, Testimony, asking_since, echo_in, start_asked_of
 from fairvolt.control.registry.witnesses import epoch_of
 from fairvolt.store.quorums import majority
 
@@ -54,10 +54,18 @@ class Witnesses:
         self.needs_roll = len(ids) > 1 and len(ids) % 2 == 1  # two majorities may share only one witness
         self.can_leave_one_out = len(ids) == 3  # and not with more, where the rest are enough anyway
         self._nonce, self._questions = nonce, 0
+        self._relied_on_before: int | None = None  # at the moment when it met the latest start
+
+    @property
+    def relied_on(self) -> int | None:
+        """Of a single witness: its latest start if that is trusted, or else the one before, if that was."""
+        latest = self._latest_if_trusted()
+        return self._relied_on_before if latest is None else latest
 
     def meet(self, tick: int, witness: int, nonce: int, caught_up: bool) -> bool:
         """Whether that start is new."""
         if is_new := (witness, nonce) not in self.starts:
+            self._relied_on_before = self._latest_if_trusted()
             earlier = [key for key in self.starts if key[0] == witness]
             self.starts = {key: start for key, start in self.starts.items() if key not in earlier}
             if earlier:
@@ -80,6 +88,7 @@ class Witnesses:
             self.vouched_tick = max(self.vouched_tick, asked_tick)
 
     def revoke_admissions(self) -> None:
+        self._relied_on_before = None
         for start in self.starts.values():
             start.admitted = False
 
@@ -95,7 +104,13 @@ class Witnesses:
 
     def new_question(self) -> bytes:
         self._questions += 1
-        return struct.pack("<II", self._nonce, self._questions)
+        return asking_since(struct.pack("<II", self._nonce, self._questions), self.relied_on)
+
+    def _latest_if_trusted(self) -> int | None:
+        if len(self.ids) != 1 or not self.starts:
+            return None
+        (_, nonce), start = next(reversed(self.starts.items()))
+        return nonce if start.trusted else None
 
 
 class _Grant(NamedTuple):
@@ -105,6 +120,7 @@ class _Grant(NamedTuple):
     doubtful: bool
     asked_tick: int
     view: View
+    follows_on: bool
 
 
 def _is_up_to_date(grant: _Grant, newest: View) -> bool:
@@ -175,6 +191,8 @@ class Poll:
         kept = [grant for grant in self._valid().values() if grant.start.trusted or not grant.blank]
         takes_copies = not (after_long_freeze and len(self._witnesses.ids) == 1)  # its one disk may be an old one
         holds = any(grant.start.trusted or (takes_copies and grant.version >= version) for grant in kept)
+        if start_asked_of(self._question.body) == self._witnesses.relied_on:  # as if that start had only been frozen
+            holds |= any(grant.follows_on for grant in kept)
         return not self._witnesses.ids or (holds and self._meets_every_majority(len(kept)))
 
     @property
@@ -241,11 +259,13 @@ class Poll:
             self._grants.pop(answer.host, None)
             self.refused[answer.host] = answer.version
         elif answer.kind == MessageType.GRANTED and answer.host not in self.refused:
-            start, (_, memory, is_unconfirmed, view) = self._witnesses.start_behind(answer), Testimony.of(answer)
+            start = self._witnesses.start_behind(answer)
+            _, memory, is_unconfirmed, view, follows_on = Testimony.of(answer)
             blank = memory == Memory.BLANK or not answer.version
             # Nobody else could show that its only witness is a twin which has not noticed yet.
             doubtful = memory == Memory.DOUBTFUL or (is_unconfirmed and len(self._witnesses.ids) == 1)
-            grant = _Grant(answer.version, start, blank, doubtful, self._asked_ticks[answer.round], view or View())
+            asked_tick = self._asked_ticks[answer.round]
+            grant = _Grant(answer.version, start, blank, doubtful, asked_tick, view or View(), follows_on)
             if grant.asked_tick >= self._grants.get(answer.host, grant).asked_tick:
                 self._grants[answer.host] = grant
 

@@ -9,7 +9,8 @@ from fairvolt.control.registry.views import VIEW_BYTES, View
 
 _NONCE_BYTES, _START_BYTES = 8, 4
 _NAMING_BYTES = 48  # of a message that must fit one part
-_UNCONFIRMED, _HAS_VIEW = 0x100, 0x200  # flags beside a witness's `Memory`
+_UNCONFIRMED, _HAS_VIEW, _FOLLOWS_ON = 0x100, 0x200, 0x400  # flags beside a witness's `Memory`
+_QUESTION_BYTES, _SINCE = 8, b">"  # a poll that names a start has a length that no other question has
 _GIVES_VIEW = 1  # the `detail` of a CONFIRM that is a `ViewOffer`
 
 
@@ -29,15 +30,18 @@ class Testimony(NamedTuple):
     memory: int  # a `Memory`, unless the answer is damaged
     is_unconfirmed: bool  # it has not confirmed its own epoch since the asker started
     view: View | None
+    follows_on: bool = False  # it has forgotten no epoch since the start that the poll names
 
     @classmethod
     def of(cls, answer: Message) -> Self:
         flags = answer.served_host
         view = View.decode(answer.body[-VIEW_BYTES:]) if flags & _HAS_VIEW else None
-        return cls(answer.detail, flags & ~(_UNCONFIRMED | _HAS_VIEW), bool(flags & _UNCONFIRMED), view)
+        memory = flags & ~(_UNCONFIRMED | _HAS_VIEW | _FOLLOWS_ON)
+        return cls(answer.detail, memory, bool(flags & _UNCONFIRMED), view, bool(flags & _FOLLOWS_ON))
 
     def added_to(self, answer: Message) -> Message:
         flags = self.memory | _UNCONFIRMED * self.is_unconfirmed | _HAS_VIEW * (self.view is not None)
+        flags |= _FOLLOWS_ON * self.follows_on
         body = answer.body if self.view is None else answer.body + self.view.encode()
         return answer._replace(detail=self.start, served_host=flags, body=body)
 
@@ -45,6 +49,16 @@ class Testimony(NamedTuple):
 def echo_in(answer: Message) -> bytes:
     """The body of the question that a witness answers."""
     return answer.body[:-VIEW_BYTES] if answer.served_host & _HAS_VIEW else answer.body
+
+
+def asking_since(question: bytes, start: int | None) -> bytes:
+    """The body of a poll that also asks whether the witness follows on from that start of its own."""
+    return question if start is None else _naming(question + _SINCE, [start])
+
+
+def start_asked_of(question: bytes) -> int | None:
+    names_one = len(question) == _QUESTION_BYTES + len(_SINCE) + _START_BYTES
+    return int.from_bytes(question[-_START_BYTES:]) if names_one else None
 
 
 class Claim(NamedTuple):

@@ -10,7 +10,7 @@ from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry
 from fairvolt.control.registry.replicas import ReplicaStore
 from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.control.registry.views import VIEW_VERSION, View
-from fairvolt.control.registry.witness_messages import Claim, LastWord, Memory, Testimony, ViewOffer
+from fairvolt.control.registry.witness_messages import Claim, LastWord, Memory, Testimony, ViewOffer, start_asked_of
 
 
 def epoch_of(version: int) -> int:
@@ -25,6 +25,7 @@ class WitnessStore(ReplicaStore):
         self.unconfirmed_for: dict[int, bool] = {}  # by the device that claims
         self.may_have_twin_for: dict[int, bool] = {}  # likewise, until it has asked its own witnesses
         self.briefers: set[int] = set()  # devices that have admitted this start
+        self.earlier_starts: list[int] = []  # of this box, since which its disk has forgotten no epoch
         self._nonce = nonce
         self._memory: dict[int, Memory] = {}
         self._views: dict[int, View] = {}  # those that need no disk
@@ -106,7 +107,8 @@ class WitnessStore(ReplicaStore):
             memory = Memory.UNPROVEN  # if it was replaced unawares, its disk is an old one
         view = self._view(holder, answer.device) if answer.kind == MessageType.GRANTED else View()
         is_unconfirmed = self.unconfirmed_for.get(answer.device, False)
-        return Testimony(self._nonce, memory, is_unconfirmed, view if view.epoch else None).added_to(answer)
+        follows_on = answer.kind == MessageType.GRANTED and start_asked_of(answer.body) in self.earlier_starts
+        return Testimony(self._nonce, memory, is_unconfirmed, view if view.epoch else None, follows_on).added_to(answer)
 
     def _outranks(self, holder: int, message: Message) -> bool:
         highest = self.highest(holder, message.device)

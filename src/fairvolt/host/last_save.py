@@ -1,4 +1,4 @@
-"""Tells a grid process's own last save from a backup, which no file beside it can do.
+"""Tells a process's own last save from a backup, which no file beside it can do.
 
 A note names that save. It lies outside the data, and counts only until the machine boots, so no restore brings it back.
 benchmarks/models/running_on.m; journal/decisions/running-on.md
@@ -14,13 +14,13 @@ _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _NOTE_BYTES = 128  # the path of its data follows
 
 
-def note_path(cluster: str, index: int | str) -> Path:
-    return Path(tempfile.gettempdir()) / f"fairvolt-{os.getuid()}-{cluster}-grid-{index}"
+def note_path(cluster: str, index: int | str, kind: str = "grid") -> Path:
+    return Path(tempfile.gettempdir()) / f"fairvolt-{os.getuid()}-{cluster}-{kind}-{index}"
 
 
-def remove_idle_notes() -> None:
+def remove_idle_notes(kind: str = "grid") -> None:
     """Removes the notes whose data is gone. That is safe, since a start without a note waits for a quorum."""
-    for path in (pattern := note_path("*", "*")).parent.glob(pattern.name):
+    for path in (pattern := note_path("*", "*", kind)).parent.glob(pattern.name):
         with suppress(OSError):
             data = path.read_bytes()[_NOTE_BYTES:] if path.lstat().st_uid == os.getuid() else b""
             if data and not os.path.isdir(data):
@@ -37,6 +37,11 @@ class LastSave:
             self._boot = _BOOT_ID.read_bytes().strip()
             boot, *saves = os.read(note, _NOTE_BYTES).split() or [b""]
             self._noted = saves if boot == self._boot else []
+
+    @property
+    def saves(self) -> list[int]:
+        """Those that it names, the later one last."""
+        return [int(save) for save in self._noted if save.isdigit()]
 
     def start_on(self, save: int) -> bool:
         """Whether this save is the last one. From now on, no other save is taken for the last."""
