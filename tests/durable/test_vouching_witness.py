@@ -132,3 +132,32 @@ def test_a_start_follows_on_only_from_starts_whose_epochs_its_disk_has(tmp_path,
 @pytest.mark.parametrize("seed", range(2))
 def test_a_seeded_schedule(seed):
     assert WitnessSchedule(seed, "pair").run()["capacity acknowledged"]
+
+
+def restart_deaf(change, **fields):
+    """All that box 0 has as it starts again on its own last save, 8 s after it was killed in a radio outage."""
+    street = settled(4, engage=True, loss=0)
+    street.silent.add(street.serving[0])
+    street.run(1)
+    street.kill(0)
+    disk, machine, back_tick = street.disks[0], street._machines[0], street.tick + 80
+    if change:  # through a replacement, while the inverter is out of its reach
+        street.disks[0] = copy_of(disk, 0)
+        street.boot(0)
+        street.start(0).driver.poll = lambda: None
+        street.run(1)
+        street.serving[0].driver.commands_lapsed = True
+        street.ask(0, change, **fields)
+        street.kill(0, disk)
+    street.run_until(lambda: street.tick == back_tick, 8)
+    return disk.load([0]), (street.notes / str(machine)).read_bytes(), vars(street.inverters[0])
+
+
+@pytest.mark.parametrize(("change", "fields"), [("retire", {}), ("capacity", {"scale": 0.5})])
+def test_its_own_note_would_not_let_a_deaf_box_droop(monkeypatch, change, fields):
+    """Neither that, nor its disk, nor its inverter shows a change that a replacement has acknowledged."""
+    ids = random.Random(0)
+    monkeypatch.setattr("secrets.token_hex", lambda size: ids.randbytes(size).hex())
+    plain = restart_deaf(None)
+    ids.seed(0)
+    assert restart_deaf(change, **fields) == plain
