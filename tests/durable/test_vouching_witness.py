@@ -141,7 +141,7 @@ def restart_deaf(change, **fields):
     street.run(1)
     street.kill(0)
     disk, machine, back_tick = street.disks[0], street._machines[0], street.tick + 80
-    if change:  # through a replacement, while the inverter is out of its reach
+    if change:  # through a replacement that sees no command in force, and then loses the inverter
         street.disks[0] = copy_of(disk, 0)
         street.boot(0)
         street.start(0).driver.poll = lambda: None
