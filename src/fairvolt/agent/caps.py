@@ -117,20 +117,22 @@ class Caps:
         raised = [at for at in raised if not any(is_same_cap(shown[at], noted) for noted in lasting[at][1:])]
         return kept | {at: [lasting[at][0], w] for at in raised for w in rises_w if is_same_cap(shown[at], w)}
 
-    def forgotten(self, lasting: Values, first_shown: Values, scale: float, share: float) -> Values:
-        """The entries of those that have shown since this start, and are just what its rating or its limit asks for.
+    def forgotten(self, lasting: Values, first_shown: Values, scale: float) -> Values:
+        """The entries of those that have shown since this start, and are just what its derate asks for.
 
         A restore of all boxes takes the note of a cap back, but not the cap. Its operator then repeats the change.
+        A `WMax` counts only beside its `VAMax`, since alone it may be an installer's export limit.
         """
         ratings, entries = self._ratings, {}
         kilos = [ratings.rate_cap_kw(scale)] * 2 if self.are_rates else ratings.derated_caps(scale)
         for point, kilo in zip(self.points, kilos, strict=False):
             shown, found = self._inverter.stated[point], lasting.get(point, [0])[0]
-            asked = [kilo, *[share * scale * ratings.listed.kw] * (share < 1 and point[1] == "WMax")]
-            is_asked = any(each < math.inf and is_same_cap(shown, self.rounded(point, 1000 * each)) for each in asked)
-            if is_asked and shown == first_shown.get(point) and shown < found and not self.is_agents(point):
-                entries[point] = [found, shown]
-        return {point: entry for point, entry in entries.items() if not is_same_cap(*entry)}
+            is_asked = kilo < math.inf and is_same_cap(shown, self.rounded(point, 1000 * kilo))
+            is_unnoted = shown < found and not (is_same_cap(shown, found) or self.is_agents(point))
+            if not (is_asked and is_unnoted and shown == first_shown.get(point)):
+                break
+            entries[point] = [found, shown]
+        return entries
 
     def in_doubt(self, lasting: Values) -> list[Point]:
         """Those whose write was cut short, and that show what the inverter may have made of it."""

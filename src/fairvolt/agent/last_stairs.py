@@ -20,7 +20,7 @@ def climb(
     """Until its installer's value may be written at once. Each stair is in the record first, in case the box dies."""
     inverter, point, cap = unit.inverter, unit.caps.points[-1], PowerCap(settings)
     noted: list[float] = []
-    while unit.caps.is_agents(point):
+    while point in inverter.stated and unit.caps.is_agents(point):
         pace.wait(cap.stair_s)
         inverter.read_nameplate()
         found_w, shown_w, grain_w = (
@@ -36,6 +36,9 @@ def climb(
         if not any(is_same_cap(stair_w, each) for each in noted):
             lasting, noted = state.now.lasting | {point: [found_w, shown_w, stair_w]}, cap.rises_w
             state.save(to_restore=state.now.with_lasting(lasting), rises_w=noted)
+            inverter.read_nameplate()  # its witnesses may have taken seconds
+            if inverter.stated.get(point) != shown_w:
+                return
         unit.caps.write(point, stair_w)
 
 

@@ -165,6 +165,11 @@ class Leaseholder(Watcher):
         self._silence.forget()
         self._must_lapse = False
 
+    def _note_disengaged(self, reason: str) -> None:
+        """It is no longer trusted with a command, not even with those that end a limit along the ramp."""
+        self._lose_lease()
+        super()._note_disengaged(reason)
+
     def _rest(self) -> None:
         """For a random time, so that twins that began together do not do so again."""
         self._rest_until_s = time.monotonic() + self._settings.inverter.revert_s * random.uniform(1, 3)

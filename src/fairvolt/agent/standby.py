@@ -193,7 +193,7 @@ class Standby:
     def _recalls_caps(self, unit: Unit, allowed: Allowed, may_note: bool) -> bool:
         state, shown = self._state.now, unit.inverter.stated
         self._first_shown = {at: value for at, value in (self._first_shown or shown).items() if shown.get(at) == value}
-        entries = unit.caps.forgotten(state.lasting, self._first_shown, allowed.scale, self.power_cap.limited.lasting)
+        entries = unit.caps.forgotten(state.lasting, self._first_shown, allowed.scale)
         if entries and may_note:
             self._orders_noted = self._state.save_in_background(to_restore=state.with_lasting(state.lasting | entries))
         self._caps_agree = None if entries else self._caps_agree
@@ -514,8 +514,10 @@ def put_back(unit: Unit, state: State, climb: Callable[[Unit], None] = lambda _:
         if unit.caps.is_made_of(point, state.lasting[point][-1]):
             found[point] = state.lasting[point][0]
     for point, value in found.items():
-        writes += [partial(climb, unit)] * (point[1] == "WMax" and point in unit.caps.points)
-        writes.append(partial(unit.caps.write, point, value))
+        if point[1] == "WMax" and point in unit.caps.points and unit.caps.is_agents(point):
+            writes += [partial(climb, unit), partial(_put_back_unless_changed, unit, point)]
+        else:
+            writes.append(partial(unit.caps.write, point, value))
     for write in writes:
         try:
             write()
@@ -528,6 +530,13 @@ def put_back(unit: Unit, state: State, climb: Callable[[Unit], None] = lambda _:
     if problems and curve and entry and curve.follows_agents(curve.volt_var.read(), entry):
         raise StillHeld(f"it still holds an agent's curve: {problems[0]}")
     return problems
+
+
+def _put_back_unless_changed(unit: Unit, point: Point) -> None:
+    """Its installer may have set it during the stairs."""
+    unit.inverter.read_nameplate()
+    _require_shown(unit, {point})
+    unit.caps.write(point, unit.inverter.installed[point])
 
 
 def _require_shown(unit: Unit, overwritten: set[Point]) -> None:
