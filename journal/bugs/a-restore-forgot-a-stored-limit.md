@@ -4,8 +4,8 @@
 
 **Cause.** The restored record had no note of that `WMax`, so it passed for an installer's. The same held for the caps of a derating.
 
-**Fix.** A cap that has shown since the box started, and is just what the rating or the standing limit in force asks for, is noted as the agent's. One that was seen to change is still the installer's.
+**Fix, for a derating.** Two caps that have shown since the box started, and are just what its derating asks for, are noted as the agent's. One that was seen to change is still the installer's.
 
-**Left.** If the change is not repeated, nothing tells the cap from an installer's. And an installer's cap that was there at the start, and equals a later standing limit, ends with that limit.
+**Open, for a limit.** The same rule was tried for `WMax` alone, and [it lifted an installer's export limit](a-limit-took-an-installers-cap-along.md). It was undone. The restore steps now say to have `WMax` reset.
 
-**Tests.** `test_a_cap_that_a_restore_has_forgotten_is_known_again_once_its_change_is_repeated` and the next, in `tests/agent/test_lasting_limits.py`.
+**Tests.** `test_a_cap_that_a_restore_has_forgotten_is_known_again_once_its_change_is_repeated` in `tests/agent/test_lasting_limits.py`. Its case of a limit is an expected failure.

@@ -123,7 +123,7 @@ def test_a_job_beyond_the_agents_bounds_makes_way_along_the_ramp_and_comes_back(
     """A span takes only what its zone asks. A fixed power rests nowhere beyond those bounds."""
     home = Home(BATTERY_ROW, takes_span, job_kw, soc, **told)
     home.ratings.reserve_soc = reserve_soc
-    helping, after = home.run(500, kw=-0.3 * job_kw), home.run(12)
+    helping, after = home.run(500, kw=-0.3 * job_kw), home.run(10 if takes_span else 12)
     least_kw = 3.5 if takes_span else told.get("kw", 0)
     assert (min(map(abs, helping)), after[-1], home.span) == (pytest.approx(least_kw), job_kw, FREE)
     assert largest_step(job_kw, *helping, *after) <= STEP_KW + 0.01

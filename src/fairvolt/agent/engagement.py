@@ -113,6 +113,8 @@ class Engager:
                 return Answer(request, "retry", f"the release is not stored yet: {answer.reason}")
             if mode == "engaged" or self._is_suspended(mode):
                 return Answer(request, "refused", "it was engaged again since this was first asked")
+            if mode != "watching" and driver.writing:
+                return Answer(request, "retry", "it is still ending its commands")
             if mode != "watching":
                 problem = driver.problem or "slow"
                 return Answer(request, "retry", f"it has stopped commanding, but cannot hand back yet: {problem}")
