@@ -7,6 +7,7 @@ from rigs.processes.box_mesh import BoxMesh
 from rigs.waiting import until
 
 from fairvolt.gateway.desk import Desk
+from fairvolt.operator.keeping_keys import KeyKeeper
 
 WORLD = two_feeders(poll_s=0.3, step_pu=0.0004)
 TRANSFER = ("switch", "tie", "close"), ("switch", "S1", "open")
@@ -65,3 +66,16 @@ def test_a_switching_names_a_silent_box_that_nobody_can_tell(mesh):
     mesh.switch_off(2)
     code, text = mesh.says(*TRANSFER[0], "--timeout", 120, folder=mesh.theirs.path)
     assert code == 3 and "acknowledged" in text and "d2 is silent" in text
+
+
+def test_a_box_of_0_4_0_that_hears_nobody_is_installed(mesh, monkeypatch):
+    ask_switches = KeyKeeper.ask_switches
+    unsure = "since it started, too few of its peers have told it which tokens are revoked"
+
+    def as_0_4_0(keeper, boxes, message):
+        old = {box: {"status": "retry", "reason": unsure} for box in boxes if box.number == 2}
+        return ask_switches(keeper, boxes, message) | old
+
+    monkeypatch.setattr(KeyKeeper, "ask_switches", as_0_4_0)
+    install(mesh, 0, 2)
+    until(lambda: mesh.truth()["d2"].get("state") == "enrolled")

@@ -21,6 +21,7 @@ from fairvolt.wire.zones import Zone
 
 _UNSAVED = "it has yet to save {}"
 _PARTIAL = "too few boxes have told its zone's orders ({}). If they stay down, see --without-silent"
+_UNSURE_IN_0_4 = "since it started, too few of its peers have told it which tokens are revoked"
 
 
 class Briefing:
@@ -39,11 +40,11 @@ class Briefing:
         zones = {zone.number: zone for zone in self._folder.zones().values()} if self._keys[0] else {}
         for home in zones.values():
             if own := {keeper.machines[at] for at in home.hosts}.intersection(boxes):
-                replies = keeper.ask_switches([*own], {"held": []})
+                replies = self._ask_states(own)
                 # A box of any zone on their map may alone hold a switch's state, or an order that it got as a guest.
                 mapped = {number for reply in replies.values() for number in reply.get("zones", ()) if number in zones}
                 others = {box for number in mapped for box in self._places(zones[number], ())} - own
-                replies |= keeper.ask_switches([*others], {"held": []})
+                replies |= self._ask_states(others)
                 answers = self._hand_switches(replies, own, new)
                 whys |= self._hand_orders(home, self._with_guests(home, replies, own), own, new)
                 for box, answer in answers.items():
@@ -52,6 +53,15 @@ class Briefing:
                         theirs = self._with_guests(fed_by, replies, ()) | {box: keeper.machines.index(box)}
                         whys[box] = self._hand_orders(fed_by, theirs, [box], {*new, box})[box] or whys[box]
         return {box: whys.get(box, "") if box in told else _UNSAVED.format("the revocations") for box in boxes}
+
+    def _ask_states(self, boxes: Collection[Machine]) -> dict[Machine, Json]:
+        """A box of 0.4.0 refuses the question, and has its states only by radio.
+
+        Until it has heard its peers, which a new box may never do, it says "try again" instead.
+        """
+        replies = self._keeper.ask_switches([*boxes], {"held": []})
+        unsure = (box for box, reply in replies.items() if reply.get("reason") == _UNSURE_IN_0_4)
+        return replies | {box: {"status": "refused"} for box in unsure}
 
     def _places(self, zone: Zone, own: Collection[Machine]) -> dict[Machine, int]:
         keeper = self._keeper
@@ -64,10 +74,7 @@ class Briefing:
     def _hand_switches(
         self, replies: Mapping[Machine, Json], boxes: Collection[Machine], new: Collection[Machine]
     ) -> dict[Machine, Json]:
-        """For each, the `zone` that those states put it in, and a `reason` if it may lack one.
-
-        A box of 0.4.0 refuses the question. It can only tell its states by radio.
-        """
+        """For each, the `zone` that those states put it in, and a `reason` if it may lack one."""
         held = sorted((fact, box.number) for box, reply in replies.items() for fact in _facts_in(reply))
         posts = {fact.key: {"held": [fact.encode().hex()], "teller": teller} for fact, teller in held}.values()
         silent = [box for box, reply in replies.items() if reply["status"] == "retry" and box not in new]
