@@ -1,6 +1,7 @@
 """Whoever may give some order can choose its id so that it has the subject of a crew's pause."""
 
 import pytest
+from known_faults import StillBroken, still_broken
 from orders.test_order_facts import KEY, NOW_S
 
 from fairvolt.control.facts.holder import Holder
@@ -31,3 +32,12 @@ def test_a_controller_that_follows_two_zones_keeps_the_orders_of_both(offers):
     for facts in offers:
         holder.take(Offer(facts))
     assert {*holder.holding.binding.values()} == {PAUSE, namesake(1)}
+
+
+@still_broken("only a machine that holds the pause can tell that the other is its namesake")
+def test_a_namesake_of_the_same_zone_that_one_machine_has_taken_displaces_no_pause():
+    holder = Holder(0)
+    for fact in (PAUSE, namesake(0)):
+        holder.take(Offer([fact]))
+    if PAUSE not in holder.holding.binding.values():
+        raise StillBroken
