@@ -40,9 +40,17 @@ A zone is looked at when its figures show another limit, so a voided order is ba
 - A limit that no PV system can follow is not confirmed. One that only some cannot follow is, or a single box that only watches would fail every control.
 - A 404 is believed of a list only if its link says that it is empty, since controls run out by themselves. A default does not, so there it is believed after 5 s.
 
-## Not done
+## A control that another interrupts
 
-A control that goes on after another has an order of its own, given ahead. If a person's limit begins before that while no gateway runs, the order lifts it. Ordering the control as one limit beneath the other would mend that, but only where it is ordered before the other begins.
+Its rest used to have an order of its own, given ahead. If a person's limit began before that while no gateway ran, the order lifted it.
+Now the first order lasts to the control's end and lies beneath the other's, if it begins 10 s or more before that one. The model passed 700 histories, and real hosts kept the person's limit across a gateway's restart.
+
+Still open: a control that is first ordered while the other runs, or just before. Two ways were weighed, and neither was built.
+
+| option | why not |
+|---|---|
+| Give it first, and then the running one again | A gateway that dies between the two has lifted the utility's stricter limit |
+| Date it before the running one | The record and the audit rank a limit by when it was given |
 
 ## Tried on real processes
 

@@ -283,7 +283,24 @@ def test_the_orders_of_0_4_0_are_its_own_only_if_its_key_has_signed_them(world):
     assert [order.id for *_, order in world.given if order.ended] == [order_id("sep-0123abcd-89abcdef")]
 
 
-@still_broken("the control's second order was given ahead, and only a gateway can take it back")
+@pytest.mark.parametrize(("has_run_s", "in_s"), [(0, 60), (30, 0), (30, 30)])
+@pytest.mark.parametrize("persons", [[], [0]], ids=["nobody", "a person"])
+def test_a_control_that_was_ordered_before_its_interruption_goes_on_beneath_later_limits(
+    world, has_run_s, in_s, persons
+):
+    world.add("long", 0.9, 0, 600, primacy=2)
+    gateway = Gateway(world, "first")
+    world.run(has_run_s)
+    world.add("short", 0.5, in_s, 100)
+    world.run(80)
+    gateway.kill()
+    for share in persons:
+        world.limit(PERSON, "emergency", share, for_s=300)
+    assert shares_over(world, 290) == (persons or [0.5, 0.9])
+    assert shares_over(world, 300) == [*persons, 0.9, None]
+
+
+@still_broken("the control began behind the other, so its order was given ahead, and only a gateway can take it back")
 def test_a_control_that_goes_on_lifts_no_limit_that_a_person_has_given_while_no_gateway_ran(world):
     world.add("long", 0.9, 0, 600, primacy=2)
     world.add("short", 0.5, 0, 100)
