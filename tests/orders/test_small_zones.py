@@ -9,6 +9,7 @@ pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 from drill_agents import Street
+from known_faults import assert_mended, still_broken
 from orders.test_new_tables import FIRST_ZONE, IDS, TABLES, Running
 from orders.test_order_facts import KEY
 from rigs.drills.agent_links import LinkedStreet
@@ -97,6 +98,15 @@ def test_with_all_neighbors_down_the_answer_counts_the_zones_own_disks(street, m
         street.latest[at].frozen = True
     answer = give(street, members, {"order": "pause", "id": "crew"})
     assert (answer["status"], answer["disks"]) == ("acknowledged", len(members))
+
+
+@still_broken("a neighbor does not say that its disk fails, so it is awaited")
+def test_so_it_does_if_their_disks_are_full(street, members, monkeypatch):
+    for at in range(len(members), BOXES):
+        monkeypatch.setattr(street.latest[at]._node.disk, "is_synced", lambda: False)
+    answer = give(street, members, {"order": "pause", "id": "crew"})
+    assert answer["disks"] == len(members)
+    assert_mended(answer["status"] == "acknowledged", answer)
 
 
 def test_neighbors_do_not_stand_in_for_a_box_of_the_zone(street, members):
