@@ -67,7 +67,8 @@ def test_charge_that_control_gave_a_job_earlier_excuses_no_push_now(monkeypatch)
         return 0.0
 
     monkeypatch.setattr(Purchases, "feed", feed)
-    assert "pushed out of band" in broken(audit(feeder(load(0, 2), duration_s=5), ratio=steps((0, -0.65))), "harm")
+    summary = audit(feeder(load(0, 2), duration_s=5), ratio=steps((0, -0.65)))
+    assert broken(summary, "harm") == {"pushed out of band", "more time out of band"}
 
 
 def test_a_kill_that_came_after_its_time_asks_no_new_epoch_of_a_host_that_had_only_stalled(tmp_path):

@@ -16,10 +16,11 @@ from fairvolt.cluster.grid_process.missed_orders import missed
 from fairvolt.cluster.grid_process.record import note_running, open_record, shelved_end_tick
 from fairvolt.cluster.grid_process.undone_orders import note_undone_orders, recorded_orders, standing_orders
 from fairvolt.cluster.prepare import prepare
-from fairvolt.control.orders.order import Sweep
+from fairvolt.control.orders.order import Order, OrderKind, Sweep, packed
 from fairvolt.control.orders.signatures import KEY_BYTES, signed
+from fairvolt.record.limits import note_limits
 from fairvolt.record.read import Record
-from fairvolt.record.write import append_event, finish_record
+from fairvolt.record.write import append_event, finish_record, start_record
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.order_events import order_id
 from fairvolt.simulation.simulate import simulate
@@ -155,6 +156,28 @@ def test_an_order_that_a_host_has_lost_stays_in_the_record():
     for kept, ends in ((frozenset([order_id("crew")]), []), (frozenset(), ["resume"])):
         sweep = signed(Sweep(0, 5, kept).fact(), bytes(KEY_BYTES)).encode().hex()
         assert [line["order"] for line in missed(recorded, "F01", 0, reply | {"signed": [sweep]}, 100)] == ends
+
+
+@pytest.mark.parametrize(("kind", "terms"), [("pause", {}), ("limit", {"share": 0.5})])
+def test_an_undone_order_is_back_in_the_record_with_a_host_that_was_given_up(tmp_path, kind, terms):
+    def note(lines):
+        for line in lines:
+            note_limits(tmp_path, [line]) if line["order"] == "limit" else append_event(tmp_path, line)
+
+    def recorded():
+        return recorded_orders(Record(tmp_path).scenario, ["F01"])
+
+    start_record(tmp_path, replace(TOWN, duration_s=100), "full", mode="run").close()
+    device, id_ = str(TOWN.devices.name[0]), order_id("crew")
+    note([{"at_s": 3, "kind": "order", "order": kind, "zone": "F01", "id": "crew", "held_by": [device], **terms}])
+    note_undone_orders(tmp_path, ["F01"], 10, 400)
+    assert not standing_orders(recorded(), 400)
+
+    held = signed(Order(0, id_, OrderKind[kind.upper()], packed(*terms.values()), 3).fact(), bytes(KEY_BYTES))
+    controller = {"device": device, "id": 0, "running": True, "in_force": [f"{id_:08x}"]}
+    reply = {"signed": [held.encode().hex()], "devices": [controller]}
+    note(missed(recorded(), "F01", 0, reply, 400))
+    assert [*standing_orders(recorded(), 401)] == [("F01", id_)] and not missed(recorded(), "F01", 0, reply, 400)
 
 
 @pytest.mark.parametrize("is_killed", [False, True])

@@ -14,7 +14,9 @@ from fairvolt.audit.check import check
 from fairvolt.cluster.grid_process.operator_watch import OperatorWatch
 from fairvolt.cluster.grid_process.record import note_restart
 from fairvolt.operator.scripted_orders import VirtualOrders
-from fairvolt.record.operator_absences import note_operator, note_unreached
+from fairvolt.record.operator_absences import note_operator, note_unreached, operator_absences
+from fairvolt.record.read import Record
+from fairvolt.record.write import finish_record
 
 PAUSE = {"at_s": 3, "kind": "order", "order": "pause", "zone": "B", "id": "crew"}
 RESUME = {"at_s": 16, "kind": "order", "order": "resume", "zone": "B", "ends": ["crew"]}
@@ -121,3 +123,9 @@ def test_a_restarted_grid_process_0_gives_an_order_while_its_recorder_still_load
             until(lambda: len(fleet.paused()) == 12)
         finally:
             os.kill(recorder, signal.SIGKILL)
+
+
+def test_an_earlier_releases_record_keeps_the_ticks_in_which_its_operator_was_starting(tmp_path):
+    RollingRun(tmp_path, endless()).run(1)
+    finish_record(tmp_path, complete=False, operator_starting=[[200, 264]])
+    assert range(200, 264) in operator_absences(Record(tmp_path))

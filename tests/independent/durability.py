@@ -7,6 +7,7 @@ from math import inf
 import numpy as np
 
 from .linear import Change, Sighting, unexplained
+from .own_curves import is_beyond_own_curves
 from .recording import before
 from .safety import outside_rating
 
@@ -68,7 +69,8 @@ def judge_history(stretches, history, verdicts):
     for s in stretches:
         verdicts.forbid("physics", "no change unasked", s, (s.scale != 1) | (s.enrolled != opening), ~asked & s.listed)
         driven = np.maximum(abs(s.cmd_kw), abs(s.cmd_kvar)) > s.rounding_kw
-        verdicts.forbid("durability", "not driven unless enrolled", s, driven & ~s.on_own_curve, ~s.enrolled & s.listed)
+        driven &= ~s.on_own_curve | is_beyond_own_curves(s)
+        verdicts.forbid("durability", "not driven unless enrolled", s, driven, ~s.enrolled & s.listed)
     for earlier, later in pairwise(stretches):
         lower = (later.epoch < earlier.epoch.max(axis=0)) & later.accepted
         verdicts.forbid("epochs", "outlive the grid simulator", later, lower, np.cumsum(later.accepted, 0) == 1)

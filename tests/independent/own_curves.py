@@ -22,3 +22,10 @@ def on_own_curves_pu(s):
         bus_pu[row] = s.wires.voltages([row], kw[None], kvar[None])[0]
         v_pu = bus_pu[row, s.world.bus_of]
     return bus_pu
+
+
+def is_beyond_own_curves(s):
+    """More vars than any voltage so far has asked for. A pilot's inverters have curves of their own make."""
+    asked_kvar = abs(np.interp(s.v_pu, *VOLT_VAR)) * s.world.column("kva")
+    asked_kvar[0] = np.maximum(asked_kvar[0], abs(s.cmd_kvar[0]))
+    return (abs(s.cmd_kvar) > np.maximum.accumulate(asked_kvar) + 10 * s.rounding_kw) & (not s.world.is_pilot)

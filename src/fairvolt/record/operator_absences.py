@@ -9,6 +9,7 @@ from fairvolt.record.write import finish_record
 
 _REGION, _ABSENCES, _MOST = "operators_region", "operator_absences", 1000
 _UNREACHED = "operator_unreached"
+_STARTING = "operator_starting"  # in an earlier release, whose orders waited for the recorder after a restart
 
 
 def note_operator(out: Path, region: int, absence: range) -> None:
@@ -37,4 +38,4 @@ def operator_absences(record: Record) -> list[range]:
         spans = [(start, sys.maxsize if end is None else end) for _, start, end in record.info.get(_UNREACHED, ())]
     else:
         spans = [*record.info[_ABSENCES], (record.end_tick_of(region), sys.maxsize)]
-    return [range(max(start, first_tick), stop) for start, stop in spans]
+    return [range(max(start, first_tick), stop) for start, stop in (*spans, *record.info.get(_STARTING, ()))]

@@ -9,6 +9,7 @@ import pytest
 from rigs.grids.tiny_grids import tiny
 
 from fairvolt.errors import InputError
+from fairvolt.launch.year.series import NO_ZONE, read_series
 from fairvolt.launch.year.weather import Sources, year_weather
 from fairvolt.launch.year.weather_files import Roof
 
@@ -58,6 +59,16 @@ JULY_S = 1_751_328_000  # when it began in UTC
 SAME_LOAD = {
     "months by name": (from_july("Read,Hour,value", '"%b %d, %Y",%H'), {}),
     "a short calendar": (from_july("Yr,Mo,Dy,Hr,value", "%Y,%m,%d,%H"), {}),
+    "a calendar of letters": (from_july("YYYY,MM,DD,HH,value", "%Y,%m,%d,%H"), {}),
+    **{
+        f"dates as {form}": (from_july("Read,Hour,value", f'"{form}",%H'), {})
+        for form in ("%m%d%Y", "%d%m%Y", "%y%m%d", "%d%b%Y", "%A, %B %d, %Y")
+    },
+    **{f"times as {form}": (from_july("Read,value", form), {}) for form in ("%Y%m%dT%H%M%S", "%Y%m%d %H%M")},
+    "Unix time in nanoseconds": (
+        lines("epoch,value", (JULY_S + 3600 * HOURS + 19_800) * 10**9, np.roll(LOAD, -FROM_JULY)),
+        {"utc_offset_h": -5},
+    ),
     "packed dates": (from_july("read_date,hour,value", "%Y%m%d,%H"), {}),
     "packed dates with a point": (from_july("read_date,hour,value", "%Y%m%d.0,%H"), {}),
     "packed times": (from_july("date,value", "%Y%m%d%H%M"), {}),
@@ -146,6 +157,24 @@ def test_nor_do_they_hide_it(read, seed, is_shifted):
     times = QUARTERS_AT + is_summer * np.timedelta64(1, "h")
     kept = np.random.default_rng(seed).random(35_040) > 0.02
     assert ("daylight saving" in read(lines("time,value", times[kept], QUARTERS[kept])).notes[1]) == is_shifted
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("is_shifted", [True, False])
+def test_nor_do_rows_that_an_export_has_twice_feign_or_hide_it(read, seed, is_shifted):
+    is_summer = ((HOURS >= 24 * 67 + 2) & (HOURS < 24 * 305 + 1)).repeat(4) & is_shifted
+    times, drawn = QUARTERS_AT + is_summer * np.timedelta64(1, "h"), np.random.default_rng(seed).random(35_040)
+    rows = np.arange(35_040).repeat(1 + (drawn > 0.99) - (drawn < 0.03))
+    values = QUARTERS * (1 + drawn / 100)
+    assert ("daylight saving" in read(lines("time,value", times[rows], values[rows])).notes[1]) == is_shifted
+
+
+@pytest.mark.parametrize("missing", [0.2, 0.35])
+def test_many_missing_kwh_are_neither_a_slower_meter_nor_daylight_saving(tmp_path, missing):
+    kept = np.random.default_rng(1).random(35_040) > missing
+    (path := tmp_path / "load.csv").write_text("time,kWh\n" + "".join(f"{at},50\n" for at in QUARTERS_AT[kept]))
+    series = read_series(path, "load")
+    assert series.values == pytest.approx(50) and series.clock == NO_ZONE
 
 
 def test_a_date_in_utc_needs_the_offset(read):

@@ -183,10 +183,21 @@ def missed(recorded: Sequence[Event], zone: str, number: int, reply: Json, tick:
         if id_ in ended or is_displaced or sweep.voids_given(id_, event.at_s):
             free = [each["device"] for each in running if f"{id_:08x}" not in each["in_force"]]
             lines.append({"order": "resume", "ends": [f"{id_:08x}"], "held_by": free})
+    # Of one tick, a limit is read before the end that this line takes back.
+    undone, is_back = _ended_by_a_restore(recorded), {"at_s": (tick + 1) / TICKS_PER_S, "by_restore": True}
     for order in sorted(orders, key=lambda each: each.dated_s):
-        if order.id not in known and order.stands(at_s + 1):
-            lines += _as_given(order, running, at_s)
+        if (order.id not in known or order.id in undone) and order.stands(at_s + 1):
+            lines += [line | is_back if order.id in undone else line for line in _as_given(order, running, at_s)]
     return [{"at_s": at_s, "kind": "order", "zone": zone, **line} for line in lines]
+
+
+def _ended_by_a_restore(recorded: Sequence[Event]) -> set[int]:
+    """And by nothing else. A host that was given up then may come back with them."""
+    is_undone: dict[int, bool] = {}
+    for fields in map(with_id, recorded):
+        for name in fields["ends"] if "ends" in fields else [fields["id"]]:
+            is_undone[order_id(name)] = "ends" in fields and bool(fields.get("by_restore"))
+    return {id_ for id_, each in is_undone.items() if each}
 
 
 def _has_displaced(end: Order, recorded: Event) -> bool:

@@ -1,6 +1,11 @@
-"""Times that an export writes as plain numbers. To pass over them would put the rows on the wrong days."""
+"""Times that an export writes as numbers, or in another form with no colon.
+
+To pass over them would put the rows on the wrong days.
+"""
 
 import re
+from contextlib import suppress
+from datetime import datetime
 
 import numpy as np
 import pandas as pd
@@ -9,7 +14,9 @@ from fairvolt.scenario.profiles import Times
 from fairvolt.scenario.timestamps import DAY_S, UNZONED, ZONED
 from fairvolt.units import Array
 
-_PACKED = {8: "%Y%m%d", 10: "%Y%m%d%H", 12: "%Y%m%d%H%M", 14: "%Y%m%d%H%M%S"}  # by their digits
+_DATES = "%Y%m%d", "%m%d%Y", "%d%m%Y", "%y%m%d", "%d%b%Y", "%Y-%m-%d", "%A, %B %d, %Y"
+_CLOCKS = "", *(gap + clock for gap in ("", " ", "T") for clock in ("%H", "%H%M", "%H%M%S"))
+_UNIX_PER_S = 1, 1e3, 1e6, 1e9
 _FORMATTING = re.compile(r"\.0+$|,(?=\d{3}\b)")  # that a spreadsheet gives to whole numbers
 _SPREADSHEETS_1970 = 25_569  # as a day of theirs
 _YEARS_S = 20 * 365 * DAY_S, 130 * 365 * DAY_S  # from 1990 to 2100
@@ -18,18 +25,27 @@ _SPAN_S = 300 * DAY_S, 3 * 366 * DAY_S
 
 def numbered_times(cells: Array) -> tuple[Times, bool] | None:
     """With whether they are dates alone. None unless the column runs through a year, as no meter's number does."""
-    if not _FORMATTING.sub("", cells[0]).replace(".", "", 1).isdigit():
+    first = _FORMATTING.sub("", cells[0])
+    forms = [date + clock for date in _DATES for clock in _CLOCKS if _is_written_as(first, date + clock)]
+    if not forms and not first.replace(".", "", 1).isdigit():
         return None
     cells = np.array([_FORMATTING.sub("", cell) for cell in cells], object)
     numbers, readings = np.asarray(pd.to_numeric(cells, errors="coerce"), float), []
-    if form := _PACKED.get(len(cells[0])):
+    for form in forms:
         moments = pd.to_datetime(cells, format=form, errors="coerce").to_numpy()
         readings.append(((moments - np.datetime64(0, "s")) / np.timedelta64(1, "s"), UNZONED))
-    readings += [(numbers, ZONED), (numbers / 1000, ZONED), (np.round((numbers - _SPREADSHEETS_1970) * DAY_S), UNZONED)]
+    readings += [(numbers / per_s, ZONED) for per_s in _UNIX_PER_S]
+    readings.append((np.round((numbers - _SPREADSHEETS_1970) * DAY_S), UNZONED))
     for seconds, scale in readings:
         if _run_through_a_year(seconds):
             return Times(seconds, 0 * seconds, scale), not (seconds % DAY_S).any()
     return None
+
+
+def _is_written_as(cell: str, form: str) -> bool:
+    with suppress(ValueError):
+        return len(datetime.strptime(cell, form).strftime(form)) == len(cell) or "%B" in form
+    return False
 
 
 def _run_through_a_year(seconds: Array) -> bool:

@@ -11,9 +11,9 @@ from fairvolt.scenario.profiles import TIME_COLUMNS, Times, read_times
 from fairvolt.scenario.timestamps import UNZONED, ZONED, day_of, is_timestamp
 from fairvolt.units import Array
 
-HOURS = ("hour", "hours", "hr", "he", "hour_ending", "hour_beginning")
-_MONTHS, _DAYS, _MINUTES = ("month", "mo", "mon", "mth"), ("day", "dy", "dd"), ("minute", "mi")
-CALENDAR = ("year", "yr", *_MONTHS, *_DAYS, *_MINUTES, *HOURS)
+HOURS = ("hour", "hours", "hr", "hh", "he", "hour_ending", "hour_beginning")
+_MONTHS, _DAYS, _MINUTES = ("month", "mo", "mon", "mth", "mm"), ("day", "dy", "dd"), ("minute", "mi")
+CALENDAR = ("year", "yr", "yyyy", *_MONTHS, *_DAYS, *_MINUTES, *HOURS)
 
 _LEAP_JANUARY = np.datetime64("2000-01")  # its year has every date
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
-from scipy.ndimage import median_filter
+from scipy.ndimage import grey_opening, median_filter
 
 from fairvolt.errors import InputError
 from fairvolt.launch.year.row_times import CALENDAR, names_local_time, row_times, stamped_columns, words_of
@@ -68,7 +68,7 @@ def read_series(path: Path, option: str, column: str | None = None, utc_offset_h
     problems.raise_any()
     if not times:
         return gaps_filled(path, column, _evenly(path, len(values)), values)
-    t_s, clock = _dated(path, times, np.isfinite(values), utc_offset_h)
+    t_s, clock = _dated(path, times, values, utc_offset_h)
     if clock == NO_ZONE and stamped and names_local_time(stamped[0]):
         clock = _LOCAL
     was_in_utc = times.scale == ZONED and not times.zone_s.any()
@@ -113,7 +113,7 @@ def _evenly(path: Path, count: int) -> Array:
     raise InputError(f"{path}: has {count:,} values and no dates; a year has 8,760 hours or 35,040 quarter hours")
 
 
-def _dated(path: Path, times: Times, has_reading: Array, utc_offset_h: float | None) -> tuple[Array, str]:
+def _dated(path: Path, times: Times, values: Array, utc_offset_h: float | None) -> tuple[Array, str]:
     if not times.scale:
         return np.where(times.seconds <= YEAR_S, times.seconds % YEAR_S, np.nan), NO_TIMES
     if times.scale not in (ZONED, UNZONED):
@@ -131,7 +131,7 @@ def _dated(path: Path, times: Times, has_reading: Array, utc_offset_h: float | N
         return seconds_of_year(
             local_s
         ), f"Its times name their zone, and were put on the clock of UTC{ahead_s / 3600:+g}"
-    shift_s = summer_shift_s(local_s, has_reading)
+    shift_s = summer_shift_s(local_s, values)
     return seconds_of_year(local_s - shift_s), _SUMMER if shift_s.any() else NO_ZONE
 
 
@@ -151,7 +151,9 @@ def gaps_filled(path: Path, column: str, t_s: Array, values: Array) -> Series:
         )
     row_s = float(np.median(spans_s))
     if _ENERGY.search(column):  # a meter that is read more often shows less each time
-        paces_s = median_filter(spans_s, _ROWS_OF_A_PACE, mode="wrap")
+        # Missing readings can outnumber the others for a while, but only a slower meter leaves no short span at all.
+        slowest_s = np.maximum(grey_opening(spans_s, _ROWS_OF_A_PACE, mode="wrap"), row_s)
+        paces_s = np.minimum(median_filter(spans_s, _ROWS_OF_A_PACE, mode="wrap"), slowest_s)
         values = values * row_s / np.where(spans_s == np.roll(paces_s, -1), spans_s, np.roll(paces_s, 1))[moment]
     year, days = in_quarter_hours(t_s, values).reshape(missing.shape), np.arange(DAYS)
     for step, gaps in enumerate(missing.T):

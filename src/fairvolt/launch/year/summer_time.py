@@ -1,6 +1,7 @@
 """Daylight saving in times that name no zone. It shows by an hour that is missing in spring or repeated in autumn."""
 
 import numpy as np
+import pandas as pd
 
 from fairvolt.scenario.timestamps import DAY_S
 from fairvolt.scenario.year_clock import seconds_of_year
@@ -12,14 +13,16 @@ _SUNDAY = 3  # 1970 began on a Thursday
 _WEEKS = (("03-08", "11-01"), ("03-25", "10-25"), ("10-01", "04-01"), ("09-24", "04-01"))
 
 
-def summer_shift_s(local_s: Array, has_reading: Array) -> Array:
+def summer_shift_s(local_s: Array, values: Array) -> Array:
     """How far each time, counted from 1970, is ahead of standard time."""
+    has_reading = np.isfinite(values) & ~_is_copy(local_s, values)
     days, day = np.unique(local_s // DAY_S, return_inverse=True)
     at_night = (local_s % DAY_S >= _HOUR_S) & (local_s % DAY_S < 4 * _HOUR_S)
     rows, by_night = (np.bincount(day, each, len(days)) for each in (has_reading, has_reading & at_night))
     moments_s, repeats = np.unique(local_s[has_reading], return_counts=True)
-    an_hour, is_sunday = round(np.median(rows) / 24), days % 7 == _SUNDAY  # in rows
-    if np.median(rows) < 23:
+    an_hour = round(_HOUR_S / np.median(np.diff(moments_s))) if len(moments_s) > 1 else 0  # in rows
+    is_sunday = days % 7 == _SUNDAY
+    if not an_hour or np.median(rows) < 20:
         return np.zeros(len(local_s))
     lacks_night = (by_night <= np.median(by_night) - an_hour) & (rows > 20 * an_hour)
     # A few readings may be missing on any day, so its count alone can hide either sign.
@@ -41,6 +44,12 @@ def summer_shift_s(local_s: Array, has_reading: Array) -> Array:
         return np.zeros(len(local_s))
     (_, from_s, to_s), t_s = max(found, key=lambda each: each[0]), seconds_of_year(local_s)
     return _HOUR_S * ((t_s >= from_s) ^ (t_s >= to_s) ^ (from_s > to_s))
+
+
+def _is_copy(local_s: Array, values: Array) -> Array:
+    """Rows that an export has twice. If only one day has any, they may be an hour that came again with one value."""
+    is_copy = pd.DataFrame({"time": local_s, "value": values}).duplicated().to_numpy() & np.isfinite(values)
+    return is_copy & (len(np.unique(local_s[is_copy] // DAY_S)) > 1)
 
 
 def _within(starts_s: Array, first: str, days: int) -> Array:
