@@ -4,7 +4,7 @@ Found by the outside check of 0a5b6a60 (P8), where each start set all inverters 
 
 | start | cause | now |
 |---|---|---|
-| Hosts knew a later version of a device | It began at rest | Its output shrinks by the share that its rating did. A raise changes nothing |
+| Hosts knew a later version of a device | It began at rest | If it is outside the new rating, its output shrinks by the share that its rating did. A raise changes nothing |
 | A kill fell between the record's write and the data's | All began at rest, since the record had later commands | They go on from the data, and one more second is left out of the record, so that it shows no false jump |
 | One of several grid processes skipped to the others' beat | Any skip of over a second passed for an old disk, which takes the standby curves off | Only ticks that hosts or the record have seen of its own devices show an old disk. A long skip ends the commands, and curves take the vars on |
 

@@ -44,3 +44,14 @@ One run each, of a 5 kW roof in 4 kW of sun.
 | A derated and paused device holds its vars at 0 (K106) | A roof whose caps hold the derating is let go, at 1.08 pu | Still 0 vars, since its installer's curve stays off under a derating: no cap binds the vars. A mend must write that curve scaled to the rating, and the record knows an agent's curve only by its voltages, which would then be the installer's |
 
 The reversion values of model 704 could hold a cut. No mock has them, and no Fronius does.
+
+## Two more trials
+
+Prototypes on the bench, one run of each history. Neither was kept.
+
+| issue | tried | the history that it mends | the other history |
+|---|---|---|---|
+| A release undoes a limit that an installer set while the box was down (K110) | The next start is handed the values that the probe left, as a note in the record would do | The installer's 55% stays | The box died under its own limit of 60%. That now stays after the release, disabled, where it went back before |
+| A cut lifts an export limit when the home's load falls (K119) | The limit of 2,985 W is switched off for 1 s, to see what the roof gives by itself | With an export limit of 2,000 W, the output falls to that | With none, it rises to 4,000 W, past the acknowledged derating |
+
+For K110 the note would have to be withdrawn before each first limit, so a derating would wait for the witnesses. That is a worse risk than a lost value that was never enabled. Withdrawing it in the background was not built.

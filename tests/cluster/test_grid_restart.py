@@ -136,27 +136,39 @@ def test_an_inherited_output_shrinks_to_a_cut_that_only_hosts_had_saved(scale, e
         assert np.allclose(grid.true_powers[:2], np.array(uncut.true_powers[:2]) * [kw / 4, 1])
 
 
-def test_a_cut_that_is_learned_between_two_ticks_ends_the_inherited_command_but_not_a_curves_vars():
+def test_a_cut_that_is_learned_between_two_ticks_ends_a_command_outside_it_but_not_a_curves_vars():
     driver, restarted = discharging()
     shown = shown_by(driver.grid)
-    shown[["version", "scale"]][0] = 1001, 0.97
+    shown[["version", "scale"]][0] = 1001, 0.4
     (commanded := restarted()).catch_up(shown)
     assert commanded.step()["cmd_kw"].tolist() == [0, 4] and commanded.true_powers[0][0] == 0
     kvar = (standing_by := restarted(250)).true_powers[1][0]
+    shown["scale"][0] = 0.97
     standing_by.catch_up(shown)
     standing_by.step()
     assert standing_by.true_powers[1][0] > 0.99 * kvar > 0
 
 
-@still_broken("only the first tick shrinks an inherited command")
-def test_a_slight_cut_that_is_learned_between_two_ticks_only_shrinks_the_command():
+@pytest.mark.parametrize("scale", [0.97, 0.6])
+def test_a_command_that_is_inside_such_a_cut_goes_on(scale):
     driver, restarted = discharging()
     shown = shown_by(driver.grid)
-    shown[["version", "scale"]][0] = 1001, 0.97
+    shown[["version", "scale"]][0] = 1001, scale
+    (cut := restarted()).catch_up(shown)
+    (uncut := restarted()).step()
+    assert cut.step()[["cmd_kw", "cmd_kvar"]].tolist() == [(4, -1)] * 2
+    assert np.allclose(cut.true_powers[:2], uncut.true_powers[:2])
+
+
+@still_broken("only the first tick shrinks an inherited command")
+def test_one_that_is_just_outside_it_only_shrinks():
+    driver, restarted = discharging()
+    shown = shown_by(driver.grid)
+    shown[["version", "scale"]][0] = 1001, 0.44
     (grid := restarted()).catch_up(shown)
     kw = grid.step()["cmd_kw"][0]
-    assert 0 <= kw <= 4
-    assert_mended(kw > 3.8, kw)
+    assert 0 <= kw < 4
+    assert_mended(kw > 1.7, kw)
 
 
 def test_nothing_is_inherited_from_an_old_disk():

@@ -26,6 +26,16 @@ def limits_digest(scenario: Scenario) -> Array:
     return digest
 
 
+def is_inside(motion: Motion, rows: Array, most_kw: Array, most_kvar: Array) -> Array:
+    """Their commands, those that still wait out a dead time, and how far their outputs have followed."""
+    inside = np.ones(len(rows), bool)
+    for unit, most in (("kw", most_kw), ("kvar", most_kvar)):
+        followed = motion[f"target_{unit}"][rows] + motion[f"gap_{unit}"][rows]
+        for values in (followed, *(each[..., rows] for each in _powers(motion, unit))):
+            inside &= (abs(values) <= most).all(axis=tuple(range(values.ndim - 1)))
+    return inside
+
+
 def shrink(motion: Motion, rows: Array, share: Array) -> Array:
     """Returns the rows whose set-points have jumped. A standby curve holds its vars to the rating by itself."""
     before = motion["set_point"][:, rows]
