@@ -12,3 +12,5 @@
 Variants of such a file then showed `20220701.0` and `20,220,701` misread too, and they are read now.
 
 **Tests.** `test_each_form_gives_the_same_load`, `test_nor_do_they_hide_it` and `test_a_date_in_utc_needs_the_offset`.
+
+A second tester found two more that were read from 1 January: a column of days of the year, and numbered times with one empty cell. The first is now read, and the second is refused with its row.

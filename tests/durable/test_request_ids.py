@@ -13,6 +13,7 @@ from fairvolt.control.registry import history
 from fairvolt.control.registry.records import REMEMBERED_REQUESTS, DeviceRecord, Request
 from fairvolt.control.rules import find_rule
 from fairvolt.host.store_sqlite import SqliteDisk
+from fairvolt.signals import rating_code
 
 WORLD = village(12)
 LATER = 2 * REMEMBERED_REQUESTS + 5
@@ -76,7 +77,9 @@ def test_a_database_of_the_first_release_opens_whole(tmp_path):
 
     def with_versions():
         measured = see()
-        measured["version"][[3, 4]] = measured["version"][[3, 4]].clip(min=[1005, 1070])
+        for row, count in ((3, 5), (4, 70)):
+            if measured["version"][row] < 1000 + count:
+                measured[["version", "rating"]][row] = 1000 + count, rating_code(0.99**count, True)
         return measured
 
     drill.grid.step = with_versions

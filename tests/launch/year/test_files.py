@@ -59,6 +59,7 @@ JULY_S = 1_751_328_000  # when it began in UTC
 SAME_LOAD = {
     "months by name": (from_july("Read,Hour,value", '"%b %d, %Y",%H'), {}),
     "a short calendar": (from_july("Yr,Mo,Dy,Hr,value", "%Y,%m,%d,%H"), {}),
+    "days of the year": (from_july("DOY,Hour,value", "%j,%H"), {}),
     "a calendar of letters": (from_july("YYYY,MM,DD,HH,value", "%Y,%m,%d,%H"), {}),
     **{
         f"dates as {form}": (from_july("Read,Hour,value", f'"{form}",%H'), {})
@@ -300,3 +301,12 @@ def test_a_weather_file_s_clock_is_held_against_its_sun(greensboro, read):
 def test_a_weather_file_that_is_cut_short_is_refused(greensboro, read):
     with pytest.raises(InputError, match="no readings for"):
         read(sun="".join(greensboro[0].read_text().splitlines(True)[:2000]))
+
+
+@pytest.mark.parametrize("row", [0, 4000])
+def test_numbered_times_with_an_empty_cell_are_not_read_from_january(tmp_path, row):
+    rows = from_july("when,value", "%Y%m%d%H%M").splitlines()
+    rows[1 + row] = rows[1 + row][len("YYYYmmddHHMM") :]
+    (path := tmp_path / "load.csv").write_text("\n".join(rows))
+    with pytest.raises(InputError, match=f"data row {row + 1:,} has no time"):
+        read_series(path, "load")

@@ -20,12 +20,13 @@ _UNIX_PER_S = 1, 1e3, 1e6, 1e9
 _FORMATTING = re.compile(r"\.0+$|,(?=\d{3}\b)")  # that a spreadsheet gives to whole numbers
 _SPREADSHEETS_1970 = 25_569  # as a day of theirs
 _YEARS_S = 20 * 365 * DAY_S, 130 * 365 * DAY_S  # from 1990 to 2100
+_LEAST_READ = 0.9  # of the cells. The rest are then NaN
 _SPAN_S = 300 * DAY_S, 3 * 366 * DAY_S
 
 
 def numbered_times(cells: Array) -> tuple[Times, bool] | None:
     """With whether they are dates alone. None unless the column runs through a year, as no meter's number does."""
-    first = _FORMATTING.sub("", cells[0])
+    first = _FORMATTING.sub("", next(filter(None, cells), ""))
     forms = [date + clock for date in _DATES for clock in _CLOCKS if _is_written_as(first, date + clock)]
     if not forms and not first.replace(".", "", 1).isdigit():
         return None
@@ -37,7 +38,8 @@ def numbered_times(cells: Array) -> tuple[Times, bool] | None:
     readings += [(numbers / per_s, ZONED) for per_s in _UNIX_PER_S]
     readings.append((np.round((numbers - _SPREADSHEETS_1970) * DAY_S), UNZONED))
     for seconds, scale in readings:
-        if _run_through_a_year(seconds):
+        is_read = np.isfinite(seconds)
+        if is_read.mean() > _LEAST_READ and _run_through_a_year(seconds[is_read]):
             return Times(seconds, 0 * seconds, scale), not (seconds % DAY_S).any()
     return None
 
@@ -49,7 +51,7 @@ def _is_written_as(cell: str, form: str) -> bool:
 
 
 def _run_through_a_year(seconds: Array) -> bool:
-    if not (np.isfinite(seconds).all() and _YEARS_S[0] < seconds.min() < _YEARS_S[1]):
+    if not _YEARS_S[0] < seconds.min() < _YEARS_S[1]:
         return False
     steps_s = np.diff(seconds)
     is_in_order = min(np.mean(steps_s < 0), np.mean(steps_s > 0)) < 0.01  # but for clocks that go back

@@ -5,15 +5,18 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fairvolt.errors import InputError
 from fairvolt.launch.year.numbered_times import numbered_times
 from fairvolt.scenario.csv_table import Table
+from fairvolt.scenario.problems import quoted
 from fairvolt.scenario.profiles import TIME_COLUMNS, Times, read_times
 from fairvolt.scenario.timestamps import UNZONED, ZONED, day_of, is_timestamp
 from fairvolt.units import Array
 
 HOURS = ("hour", "hours", "hr", "hh", "he", "hour_ending", "hour_beginning")
 _MONTHS, _DAYS, _MINUTES = ("month", "mo", "mon", "mth", "mm"), ("day", "dy", "dd"), ("minute", "mi")
-CALENDAR = ("year", "yr", "yyyy", *_MONTHS, *_DAYS, *_MINUTES, *HOURS)
+_DAYS_OF_YEAR = ("doy", "day_of_year", "dayofyear", "yday", "jday", "julian_day", "julian")
+CALENDAR = ("year", "yr", "yyyy", *_MONTHS, *_DAYS, *_DAYS_OF_YEAR, *_MINUTES, *HOURS)
 
 _LEAP_JANUARY = np.datetime64("2000-01")  # its year has every date
 
@@ -32,11 +35,15 @@ def stamped_columns(table: Table, names: Sequence[str]) -> list[str]:
 def row_times(table: Table, stamped: Sequence[str]) -> Times | None:
     """None if the rows have only their order."""
     if not len(table) or not stamped:
-        return _from_calendar(table) if len(table) and _named(table, _MONTHS) and _named(table, _DAYS) else None
+        if len(table) and _named(table, _MONTHS) and _named(table, _DAYS):
+            return _from_calendar(table)
+        return _from_days_of_year(table) if len(table) and _named(table, _DAYS_OF_YEAR) else None
     dates = [name for name in stamped if is_timestamp(table.first(name)) and ":" not in table.first(name)]
     column = next((name for name in stamped if name not in dates), stamped[0])
     if column != "t_s" and (numbered := numbered_times(table.text(column))):
         times, is_date_alone = numbered
+        if len(unread := np.flatnonzero(np.isnan(times.seconds))):
+            raise InputError(f"{table.path}: data row {unread[0] + 1:,} has no time under {quoted(column)}")
     else:
         times, is_date_alone = read_times(table, column, date_column=dates[0] if dates else "date"), column in dates
     if is_date_alone:
@@ -72,6 +79,14 @@ def _from_calendar(table: Table) -> Times:
     table.problems.raise_any()
     days = (_LEAP_JANUARY + month.astype(int) - 1).astype("datetime64[D]").astype(int)
     return Times(86_400 * (days + day - 1) + _into_day_s(table), 0 * day, UNZONED)
+
+
+def _from_days_of_year(table: Table) -> Times | None:
+    """None if they begin with the year, and so their order is enough."""
+    day = table.numbers(_named(table, _DAYS_OF_YEAR), 0, 367)
+    table.problems.raise_any()
+    january = (_LEAP_JANUARY + np.timedelta64(12 * int(day.max() < 366), "M")).astype("datetime64[D]").astype(int)
+    return Times(86_400 * (january + day - 1) + _into_day_s(table), 0 * day, UNZONED) if day[0] >= 2 else None
 
 
 def _into_day_s(table: Table) -> Array:
