@@ -16,4 +16,15 @@ Five hosts of 7,500 and their grid process ran on two cores, and two of the host
 
 So it is mended only in part. The survivors still read what their neighbors tell, and the radio model still carries each letter in the interpreter. The drill was not repeated.
 
+## The survivors
+
+A profile of a survivor showed where its time went. An order needs several letters, and each controller in earshot put those together again, although it held the order. Now the first to do so notes the order under its checksum, and the others only look it up.
+
+| of a survivor's samples, one run each on a crowded machine | before | after |
+|---|---|---|
+| reading letters about facts | 36% | 18% |
+| the radio model | 15% | 21% |
+
+The cell was still late for about 10 s in both runs, so this does not mend it. The letters go on until the returning hosts have handed the order to all their controllers. Letting those hand it out faster, at the cost of their own commands, was not tried.
+
 **Test:** `facts/test_supplied_controllers.py`.
