@@ -140,7 +140,7 @@ def test_a_dead_inverter_that_cannot_be_handed_back_can_still_be_retired():
     street = engaged()
     driver = street.serving[0].driver
     driver.poll = lambda: None
-    assert "cannot hand back" in street.attempt(0, "release", id="release")["reason"]
+    assert "still ending its commands, and cannot hand back" in street.attempt(0, "release", id="release")["reason"]
     assert street.attempt(0, "retire", id="retire")["status"] == "retry"
     driver.commands_lapsed = True
     assert street.attempt(0, "retire", id="retire").get("in_force")

@@ -113,11 +113,9 @@ class Engager:
                 return Answer(request, "retry", f"the release is not stored yet: {answer.reason}")
             if mode == "engaged" or self._is_suspended(mode):
                 return Answer(request, "refused", "it was engaged again since this was first asked")
-            if mode != "watching" and driver.writing:
-                return Answer(request, "retry", "it is still ending its commands")
             if mode != "watching":
-                problem = driver.problem or "slow"
-                return Answer(request, "retry", f"it has stopped commanding, but cannot hand back yet: {problem}")
+                doing = "it is still ending its commands, and" if driver.writing else "it has stopped commanding, but"
+                return Answer(request, "retry", f"{doing} cannot hand back yet: {driver.problem or 'slow'}")
             if answer.status == "acknowledged" and (owed := self._state.now.owed):
                 is_cap = State(**owed[-1]).overwritten and not State(**owed[-1]).as_found
                 what = "a power limit that reads 0" if is_cap else "its revert timers and modes"
