@@ -12,6 +12,7 @@ from ..linear import Sighting, unexplained
 from ..verdicts import Verdicts
 from .clients import ENGAGEMENTS
 from .commands import CONTROLS, commands_in, share_of_rating
+from .opening import leaving_spans, leaving_steps
 from .street import CEILING, FLOOR, Home, Pace
 
 ROUNDING = 0.001  # of a rating: a register holds whole watts
@@ -32,6 +33,20 @@ class Needs(Sighting):
 
     def shows(self, scale, enrolled):
         return enrolled and scale >= self.scale - ROUNDING
+
+
+class Opens(Needs):
+    """A step of a limit while a retirement is under way, which that explains too."""
+
+    def shows(self, scale, enrolled):
+        return not enrolled or super().shows(scale, enrolled)
+
+
+class WindsDown(Needs):
+    """A step of the vars meanwhile, which must still fit the rating."""
+
+    def shows(self, scale, enrolled):
+        return super().shows(scale, True)
 
 
 class Asked(NamedTuple):
@@ -145,13 +160,20 @@ class Box:
 
     def cuts(self):
         home, needs = self.home, []
-        for control, amount, write in self.commands:
+        retiring, releasing = (
+            [*leaving_steps(self.commands, self.writes, leaving_spans(self.calls, kind))]
+            for kind in ("retire", "release")
+        )
+        for command in self.commands:
+            control, amount, write = command
             share = share_of_rating(control.name, amount, home)
             fits = share <= home.nameplate + ROUNDING
             self.verdicts.expect("safety", "no write passes the nameplate", fits, self.describe(write))
-            if write not in self.in_flight:  # an inverter that is not cut may have its limit at 100%
-                share = min(share, 1) if control.name == "limit" else share
-                needs.append(Needs(write["t_s"], write["t_s"], share, True, self.describe(write)))
+            is_limit = control.name == "limit"
+            if write not in self.in_flight and not (is_limit and command in releasing):
+                share = min(share, 1) if is_limit else share  # an inverter that is not cut may have its limit at 100%
+                kind = Needs if command not in retiring else Opens if is_limit else WindsDown
+                needs.append(kind(write["t_s"], write["t_s"], share, True, self.describe(write)))
         self._fits_some_order("no write passes an acknowledged cut or retirement", needs)
 
         for call in (call for call in self.acknowledgments if self._asks(INSIDE_NEW_RATING, self.start_of(call))):
