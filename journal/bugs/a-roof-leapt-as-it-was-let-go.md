@@ -28,4 +28,4 @@ Stairs would keep both at a spill's end, but take about ten writes to flash, of 
 ## The independent check
 
 A real-time drill then failed now and then with "no write passes an acknowledged cut or retirement". A derated roof was being retired, and its limit opened from 44 to 99% in steps before that was acknowledged. Earlier its command just ended, and the roof leapt to the same output with no write to judge.
-The check now lets such a write pass the cut only if it raises a limit that the same start has kept in force, between the first try of a retirement or a release and its answer. For a retirement, some order of the changes must also have the device retired by then. Its vars may go on falling meanwhile, inside the rating. The ramp is judged as before (`tests/independent/test_opening.py`).
+The check now lets such a write pass the cut only if it is one step of the ramp from a limit that the same start has kept in force, between the first try of a retirement or a release and its answer. For a retirement, some order of the changes must also have the device retired by then. Its vars may go on falling meanwhile, inside the rating. A second reader doctored the record, and showed that the first version missed a leap of the limit and a refused release. Both are caught now (`tests/independent/test_opening.py`).

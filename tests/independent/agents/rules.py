@@ -159,9 +159,9 @@ class Box:
             self.verdicts.breach("safety", rule, 1, stuck.source)
 
     def cuts(self):
-        home, needs = self.home, []
+        home, needs, pace = self.home, [], (self.home.ramp_kw_s, self.pace.poll_s)
         retiring, releasing = (
-            [*leaving_steps(self.commands, self.writes, leaving_spans(self.calls, kind))]
+            [*leaving_steps(self.commands, self.writes, leaving_spans(self.calls, kind), *pace)]
             for kind in ("retire", "release")
         )
         for command in self.commands:
