@@ -22,7 +22,8 @@ from pathlib import Path
 
 from arguments import arguments
 
-sys.path.append(str(TESTS := Path(__file__).parents[1] / "tests"))
+sys.path.append(str(Path(__file__).parents[1] / "tests"))
+from independent.gateways import CLAIMS, Judge
 from rigs.boxes.inverter_bench import Quirks
 from rigs.processes.box_mesh import BoxMesh
 from rigs.processes.control_room import free_port, masters, personal_key, write_certificates
@@ -220,4 +221,4 @@ if __name__ == "__main__":
         mesh = BoxMesh(out, BOXES, asked.loss_percent / 100, asked.channel, quirks=quirks)
         with mesh, Drill(mesh, asked.seed) as drill:
             drill.run(asked.length_s)
-        sys.exit(subprocess.run([sys.executable, TESTS / "independent/gateways.py", out / "history.jsonl"]).returncode)
+        sys.exit(Judge.report(out / "history.jsonl", CLAIMS))

@@ -20,7 +20,8 @@ from pathlib import Path
 
 from arguments import arguments
 
-sys.path.append(str(TESTS := Path(__file__).parents[1] / "tests"))
+sys.path.append(str(Path(__file__).parents[1] / "tests"))
+from independent.office import CLAIMS, Judge
 from rigs.boxes.inverter_bench import Quirks
 from rigs.processes.box_mesh import BoxMesh
 from rigs.processes.credentials import plain_call, token_of
@@ -157,6 +158,6 @@ if __name__ == "__main__":
         mesh = BoxMesh(out, asked.boxes, asked.loss_percent / 100, prepared=asked.boxes - 1, quirks=quirks)
         with mesh, Drill(mesh, asked.seed) as drill:
             drill.run()
-        is_untrue = subprocess.run([sys.executable, TESTS / "independent/office.py", out / "history.jsonl"]).returncode
+        is_untrue = Judge.report(out / "history.jsonl", CLAIMS)
     print(f"{len(drill.undone)} commands were not done")
     sys.exit(bool(is_untrue or drill.undone))

@@ -9,16 +9,16 @@ It imports nothing of fairvolt. Each line has its time `t` and a `kind`:
   points    what one gateway's master shows
   facts     for each device its `kw`, its `sun`, and whether it `is_solar`
 
-    python tests/independent/gateways.py HISTORY
+    python -m tests.independent.gateways HISTORY
 """
 
-import json
 import math
 import sys
 from bisect import bisect_left
-from collections import Counter, defaultdict
+from collections import defaultdict
 from operator import itemgetter
-from pathlib import Path
+
+from .claims import Claims
 
 CLAIMS = 13
 HEARING_S = 20  # the longest that the known issues give a box to hear of an order by a crowded radio
@@ -29,9 +29,10 @@ ONLINE = 1
 REFUSALS = "BLOCKED", "NOT_AUTHORIZED", "NOT_SUPPORTED", "OUT_OF_RANGE"
 
 
-class Judge:
+class Judge(Claims):
     def __init__(self, lines):
-        self.untrue, self.checked, self._of = [], Counter(), defaultdict(list)
+        super().__init__()
+        self._of = defaultdict(list)
         for line in sorted(lines, key=itemgetter("t")):
             self._of[line["kind"], line.get("device")].append(line)
         self._commands, self._controls = self._of["command", None], self._of["control", None]
@@ -165,23 +166,6 @@ class Judge:
     def _done(self, verb):
         return [each for each in self._tried(verb) if each["code"] == 0]
 
-    def _expect(self, claim, name, holds, evidence):
-        self.checked[claim] += 1
-        if not holds and not any(each[:2] == (claim, name) for each in self.untrue):
-            self.untrue.append((claim, name, evidence))
-
-
-def main(path):
-    judge = Judge([*map(json.loads, Path(path).read_text().splitlines())])
-    for claim, count in judge.checked.items():
-        print(f"{count:7,} times: {claim}")
-    for claim, name, evidence in judge.untrue:
-        print(f"UNTRUE of {name}: {claim}. {json.dumps(evidence)}")
-    print(f"{len(judge.untrue)} claims were untrue")
-    if untried := CLAIMS - len(judge.checked):
-        print(f"{untried} claims were never tried")
-    return bool(judge.untrue or untried)
-
 
 if __name__ == "__main__":
-    sys.exit(main(sys.argv[1]))
+    sys.exit(Judge.report(sys.argv[1], CLAIMS))

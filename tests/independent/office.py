@@ -6,23 +6,23 @@ It imports nothing of fairvolt. Each line has its time `t` and a `kind`:
   inverter  its true `w` and `var`, the `writes` that it has taken, and its `source_pu`
   facts     for each device its `kva`
 
-    python tests/independent/office.py HISTORY
+    python -m tests.independent.office HISTORY
 """
 
-import json
 import math
 import sys
-from collections import Counter, defaultdict
-from pathlib import Path
+from collections import defaultdict
+
+from .claims import Claims
 
 CLAIMS = 14
 SLACK = 0.02  # of a rating
 SETTLING_S = 10  # for vars to follow an order
 
 
-class Judge:
+class Judge(Claims):
     def __init__(self, lines):
-        self.untrue, self.checked = [], Counter()
+        super().__init__()
         self._of, self._void = defaultdict(list), []
         for line in sorted(lines, key=lambda line: line["t"]):
             self._of[line["kind"], line.get("device")].append(line)
@@ -131,23 +131,6 @@ class Judge:
     def _some(self, claim, name, began, end, holds):
         self._expect(claim, name, any(map(holds, self._seen(name, began, end))))
 
-    def _expect(self, claim, name, holds, evidence=None):
-        self.checked[claim] += 1
-        if not holds and not any(each[:2] == (claim, name) for each in self.untrue):
-            self.untrue.append((claim, name, evidence))
-
-
-def main(path):
-    judge = Judge([*map(json.loads, Path(path).read_text().splitlines())])
-    for claim, count in judge.checked.items():
-        print(f"{count:7,} times: {claim}")
-    for claim, name, evidence in judge.untrue:
-        print(f"UNTRUE of {name}: {claim}. {json.dumps(evidence)}")
-    print(f"{len(judge.untrue)} claims were untrue")
-    if untried := CLAIMS - len(judge.checked):
-        print(f"{untried} claims were never tried")
-    return bool(judge.untrue or untried)
-
 
 if __name__ == "__main__":
-    sys.exit(main(sys.argv[1]))
+    sys.exit(Judge.report(sys.argv[1], CLAIMS))

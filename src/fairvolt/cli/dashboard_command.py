@@ -20,7 +20,6 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.operator.signing import signer_for
     from fairvolt.operator.zones import fleet_standing
     from fairvolt.web.control_room import ControlRoom
     from fairvolt.web.fleet import FleetDashboard
@@ -28,12 +27,12 @@ def main(args: argparse.Namespace) -> int:
 
     folder, stop = cluster_folder(args), Stop()
     problem: str | None = None  # until the folder has been read once
-    token = signer_for(folder, args.key, args.token)[1] if args.key else args.token
-    with closing(FleetDashboard(folder.plan(), args.port, ControlRoom(folder, token, args.key))) as dashboard:
+    room = ControlRoom(folder, args.token, args.key)
+    with closing(FleetDashboard(folder.plan(), args.port, room)) as dashboard:
         print(f"Dashboard: {dashboard.url}  Ctrl-C ends it, and leaves the fleet running.", flush=True)
         while not stop.asked:
             try:
-                asked_s, standing = time.monotonic(), fleet_standing(folder, _EVERY_S, token, may_wait=False)
+                asked_s, standing = time.monotonic(), fleet_standing(folder, _EVERY_S, room.token, may_wait=False)
                 dashboard.show(standing, folder.plan(), time.monotonic() - asked_s)
                 problem = ""
             except InputError as error:  # as while `prepare` replaces the files. The rows turn stale if it lasts

@@ -48,6 +48,6 @@ def main(args: argparse.Namespace) -> int:
     }
     shown = {"switch": args.switch, "state": state, **answer}
     shown |= {key: boxes for key, boxes in {"may_lack_orders": lacking, "unreached": unreached}.items() if boxes}
-    missed = [*map(_UNREACHED.format, unreached), *map(_LACKING.format, lacking, lacking.values())]
+    missed = [client.why_outdated, *map(_UNREACHED.format, unreached), *map(_LACKING.format, lacking, lacking.values())]
     code = show(args, [(args.device or args.switch, shown)], lambda answer: texts[answer["status"]])
-    return code_of_whole(client.why_outdated or "; ".join(missed), code)
+    return code_of_whole("; ".join(filter(None, missed)), code)

@@ -32,7 +32,7 @@ class ControlRoom:
     def __init__(self, folder: ClusterFolder, token: Path | None, key: Path | None) -> None:
         """Without a `key` it only shows."""
         self.signer: Signer | None
-        self.signer, self._token = signer_for(folder, key, token) if key else (None, token)
+        self.signer, self.token = signer_for(folder, key, token) if key else (None, token)
         self._folder, self._key = folder, key
         self._orders, self._devices = Watched(self._list_orders), dict[str, Watched]()
         self._lock = threading.Lock()
@@ -90,10 +90,10 @@ class ControlRoom:
 
     def _connected(self) -> tuple[Client, dict[str, Zone]]:
         with self._lock:
-            edition = self._folder.edition_of_files(self._key, self._token)
+            edition = self._folder.edition_of_files(self._key, self.token)
             if not self._read or self._read[0] != edition:
                 self.signer = signer_for(self._folder, self._key)[0] if self._key else None
-                self._read = edition, Client(self._folder, self._token), self._folder.zones()
+                self._read = edition, Client(self._folder, self.token), self._folder.zones()
             return self._read[1:]
 
     def _list_orders(self) -> Json:
