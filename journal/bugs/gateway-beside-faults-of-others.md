@@ -14,5 +14,5 @@ Testers found these on real processes, or by reading. Some came from the fixes i
 | MQTT kept `good` figures of a zone that a restarted gateway no longer served | They are retained | It subscribes once, and marks them `unread` | `gateway/test_mqtt.py` |
 | A gateway's round took an ended spell from Prometheus on another entry box | A box forgot it at the first round | It keeps it for 150 s, so the alert lasts that much longer | `office/test_recent_spells.py` |
 | Enter chose no zone if the search was in another case | An exact comparison | As the search compares | `web/test_room_truths.py` |
-| `FairvoltDiskFailing` blamed the entry box | It named the scraped instance | It names the zone | none for its wording |
+| `FairvoltDiskFailing` blamed the entry box | It named the scraped instance | It names the zone | `endless/test_sight.py` |
 | `orders` showed "no end" for an order that ran out while a silent box was awaited | It was still obeyed, but had no time left | It shows 0 s left | `orders/test_small_zones.py` |

@@ -196,3 +196,22 @@ def test_each_alert_fires_for_its_own_cause_and_no_sooner(tmp_path):
     ]
     (tmp_path / "cases.yml").write_text(json.dumps({"rule_files": [str(RULES)], "tests": cases}))
     subprocess.run(["promtool", "test", "rules", tmp_path / "cases.yml"], check=True)
+
+
+@needs_prometheus
+@pytest.mark.parametrize(
+    ("name", "labels", "blamed"),
+    [("disk_failed_writes_total", {}, "entry:1"), ("zone_failing_disks", {"zone": "F01"}, "A box of zone F01")],
+)
+def test_a_failing_disk_behind_an_entry_box_is_not_blamed_on_that_box(tmp_path, name, labels, blamed):
+    labels = {"instance": "entry:1", **labels}
+    series = f"fairvolt_{name}{{{','.join(f'{key}={value!r}' for key, value in labels.items())}}}"
+    summary = f"{blamed} cannot write to its disk, so changes wait or ticks go unrecorded."
+    alert = {"exp_labels": {"severity": "critical", **labels}, "exp_annotations": {"summary": summary}}
+    case = {
+        "interval": "1m",
+        "input_series": [{"series": series, "values": "0+1x30"}],
+        "alert_rule_test": [{"eval_time": "29m", "alertname": "FairvoltDiskFailing", "exp_alerts": [alert]}],
+    }
+    (tmp_path / "cases.yml").write_text(json.dumps({"rule_files": [str(RULES)], "tests": [case]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "cases.yml"], check=True)
