@@ -22,6 +22,9 @@ def configure(parser: argparse.ArgumentParser) -> None:
     start.add_argument("--at", metavar="TIME", help="begin at a local time, such as 14:30 or 2027-01-31T14:30+10:00")
     parser.add_argument("--standing", action="store_true", help="in force whenever no other limit is")
     add_order_options(parser, to_all=("--all",))
+    parser.description = (
+        f"{parser.description}. Once a later limit has replaced it, a repeat of its --id is a new order"
+    )
 
 
 def main(args: argparse.Namespace) -> int:

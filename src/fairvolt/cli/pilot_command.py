@@ -36,7 +36,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add_control_option(parser)
     add_channel_option(parser)
     parser.add_argument(
-        "--homes", type=int, default=24, metavar="N", help="homes, with homes, with 4 agents for every 3 (default: 24)"
+        "--homes", type=int, default=24, metavar="N", help="from 6 to 48, with 4 agents for every 3 (default: 24)"
     )
     # Explained at AgentSettings.wake_s.
     parser.add_argument("--wake-s", type=float, default=0.1, metavar="S", help="how often agents wake (default: 0.1)")

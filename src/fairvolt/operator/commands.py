@@ -74,6 +74,8 @@ def add_common_options(
             "--reseed", action="store_true", help="if every copy of its record is lost, start again from the table"
         )
     parser.epilog = "Exit status: 0 done, 1 refused, 2 bad input, 3 not acknowledged, try again."
+    if changes:
+        parser.epilog += " On agents, 4: recorded, but not in force."
 
 
 def read_rows(args: argparse.Namespace, texts: Sequence[str] = (), numbers: Sequence[str] = ()) -> list[Json]:
