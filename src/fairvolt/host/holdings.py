@@ -15,8 +15,8 @@ from functools import lru_cache, partial
 from http import HTTPStatus
 from pathlib import Path
 
-from fairvolt.control.facts.as_items import host_of_store, stored_item
-from fairvolt.control.facts.fact import is_fact, stored_fact
+from fairvolt.control.facts.as_items import host_of_store, is_apart, spares, stored_item
+from fairvolt.control.facts.fact import APART, FIRST_ON_DISK, is_fact, stored_fact
 from fairvolt.control.facts.keeping import carried_to
 from fairvolt.control.registry.placement import backup_holder
 from fairvolt.control.registry.records import Entry
@@ -74,7 +74,8 @@ def merge_into(path: Path, entries: Iterable[Entry]) -> None:
     """A version of a record has one content, and of two facts the greater wins."""
     held, news = {entry[:3]: entry for entry in read_store(path).entries}, []
     for entry in entries:
-        known = held.get(entry[:3])
+        while (known := held.get(entry[:3])) and _are_both_kept(entry, known):
+            entry = entry._replace(device=FIRST_ON_DISK + APART, version=entry.version + 1 if is_apart(entry) else 0)
         if not known or (is_fact(entry) and _rank(entry) > _rank(known)):
             held[entry[:3]] = entry
             news.append(entry)
@@ -83,6 +84,13 @@ def merge_into(path: Path, entries: Iterable[Entry]) -> None:
             store.execute("BEGIN IMMEDIATE")
             store.executemany("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)", news)
             store.execute("COMMIT")
+
+
+def _are_both_kept(row: Entry, other: Entry) -> bool:
+    """Each source numbers the rows apart in its own way."""
+    if not (is_fact(row) and (item := stored_item(row)) and (known := stored_item(other))):
+        return False
+    return item.key != known.key or spares(max(item, known), min(item, known))
 
 
 def _rank(row: Entry) -> tuple:

@@ -5,7 +5,7 @@ A stored order is in range, and only an end can shorten it. journal/decisions/on
 
 from collections.abc import Iterator, Sequence
 
-from fairvolt.control.facts.fact import Fact
+from fairvolt.control.facts.fact import Fact, FactKind
 from fairvolt.control.orders.bounds import why_out_of_range
 from fairvolt.control.orders.byline import badge_on, parts_of
 from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, is_understood, limits_in, order_in, sweep_of
@@ -18,16 +18,18 @@ TAKEN = "a different order has that id"
 def why_not_taken(given: Sequence[Fact], held: Sequence[Fact], now_s: float) -> str:
     if not all(map(is_understood, given)):
         return "its release does not know that kind of order: upgrade it"
+    subjects = {fact.subject for fact in held if fact.kind == FactKind.ORDER} if given else ()
     for fact, order, earlier in _beside_namesakes(given, held):
         if why := why_out_of_range(order):
             return why
         if not earlier:
+            if badge_on(fact) and fact.subject in subjects:  # on an earlier release it would replace the other
+                return TAKEN
             continue
         # An order's end would count as `saved`. A giver that cannot read the end would take the order to be in force.
         if earlier.ended and not order.ended:
             return ENDED
-        # By choosing an id, a person who may give some order could replace any other.
-        if (badge_on(fact) and earlier[:3] != order[:3]) or _cuts_short(order, earlier, now_s):
+        if _cuts_short(order, earlier, now_s):
             return TAKEN
     return ""
 

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from fairvolt.control.facts.as_items import Kept
 from fairvolt.control.facts.fact import Fact, FactKind, decoded
-from fairvolt.control.orders.focus import Focus, chosen, life_of
+from fairvolt.control.orders.focus import Focus, chosen, lives_of
 from fairvolt.control.orders.order import OrderKind, needs_signature, order_in
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import FOCUS_FIELDS, list_field, name_field, refuse_unknown_fields
@@ -160,7 +160,7 @@ def _in_focus(
         told = _latest(fact for host, choice in own for fact in stores[host].orders_at(zone, choice.told))
     else:
         held = _held(node, hosts, zone, running)
-        choices = [choose({fact.subject: life_of(fact) for fact in held if fact.kind == FactKind.ORDER})]
+        choices = [choose(lives_of(held))]
         subjects = {*choices[0].told}
         told = [fact for fact in held if fact.kind != FactKind.ORDER or fact.subject in subjects]
     most = {sort: max((getattr(each, sort) for each in choices), default=0) for sort in ("spent", "ahead")}

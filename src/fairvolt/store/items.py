@@ -5,6 +5,8 @@ import struct
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple, Protocol
 
+APART = 255  # no item has this kind. It is that of the place of an item whose key another one has
+
 _HEAD = struct.Struct("<HBIQH")
 
 
@@ -15,7 +17,7 @@ class Key(NamedTuple):
 
 
 class Item(NamedTuple):
-    """Of two items with one key, the greater tuple wins. So items merge in any order, even if two share a stamp."""
+    """Of two items with one key, the greater tuple wins, even if they share a stamp, unless it `spares` the other."""
 
     key: Key
     stamp: int  # 64 bits
@@ -34,11 +36,14 @@ class Meaning(Protocol):
     def admits(self, item: Item) -> bool:
         """Whether an item from another member may be stored. Its signature is checked here."""
 
+    def spares(self, item: Item, lesser: Item) -> bool:
+        """Whether both are kept, although they share a key. Not to spare must be transitive."""
+
     def is_void(self, item: Item, shelf: Mapping[Key, Item]) -> bool:
         """A void item is forgotten. It must stay void as the shelf takes later items, or it would come back."""
 
     def voided_by(self, item: Item, shelf: Mapping[Key, Item]) -> list[Key]:
-        """The keys of the items that have become void, now that the shelf has this item."""
+        """The places of the items that have become void, now that the shelf has this item."""
 
 
 def decoded_items(data: bytes) -> Iterator[Item]:

@@ -1,12 +1,12 @@
 """One member of a cell's store: it pulls what it lacks from the others, and knows when it has caught up."""
 
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from fairvolt.store.history import History, unpacked_digests
-from fairvolt.store.items import Item, Meaning
+from fairvolt.store.items import Item, Key, Meaning
 from fairvolt.store.letters import ALL_BUCKETS, Answer, Letter, Question, Summary
 from fairvolt.store.quorums import most_silent
 from fairvolt.store.table import BUCKETS, Table
@@ -49,9 +49,15 @@ class _Pull:
 
 class Replica:
     def __init__(
-        self, member: int, members: Collection[int], boot: int, meaning: Meaning, found: Iterable[Item] = ()
+        self,
+        member: int,
+        members: Collection[int],
+        boot: int,
+        meaning: Meaning,
+        found: Iterable[Item] = (),
+        apart: Mapping[Key, Item] | None = None,
     ) -> None:
-        """`boot` has 32 bits that differ at each start. `found` is what its disk has."""
+        """`boot` has 32 bits that differ at each start. `found` is what its disk has, beside what lies `apart`."""
         self.member, self.boot, self.peers = member, boot, sorted(set(members) - {member})
         self.counts = True  # toward quorums. A new member does not count until it has the others' items
         self.table = Table(meaning)
@@ -64,11 +70,11 @@ class Replica:
         self._news: list[Item] = []
         self._owed_items = 0
         self._passed = deque[int](maxlen=_MOST_PASSED)  # digests that a large table has had, between two steps too
-        items = {item.key: item for item in found}
+        items = {item.key: item for item in found} | {**(apart or {})}
         saved_history = unpacked_digests(items.pop(HISTORY_KEY).value) if HISTORY_KEY in items else ()
         self._writes = Writes(saved_history)
-        for item in items.values():
-            for key in self.table.take(item) if self.table.lacks(item) else [item.key]:
+        for place, item in items.items():
+            for key in self.table.take(item, place) if self.table.lacks(item) else [place]:
                 self._writes.erase(key)
         self._history, self._told_digest = History([*saved_history, self.table.digest]), self.table.digest
         self.first_get = self._get = Get(self._next_pull)
@@ -88,15 +94,14 @@ class Replica:
         if self.table.lacks(item):
             if len(self.table.bucket(0)) > _LARGE_BUCKET:
                 self._passed.append(self.table.digest)
-            self._writes.save(item)
-            for key in self.table.take(item):
+            self._writes.save(item, place := self.table.place_for(item))
+            for key in self.table.take(item, place):
                 self._writes.erase(key)
                 self._era = (self._era + 1) % 2**32
 
     def has_synced(self, item: Item) -> bool:
-        """Whether its disk has that item, or a later one with the same key."""
-        held = self.table.get(item.key)
-        return held is not None and held >= item and not self._writes.awaits(item.key)
+        """Whether its disk has that item, or one that has replaced it."""
+        return not all(map(self._writes.awaits, self.table.replacing(item)))
 
     def name_table(self) -> int:
         """Returns its table's digest. `has_all_of` will hold for that digest here, and wherever the table spreads."""
@@ -208,7 +213,9 @@ class Replica:
         checks = _CHECKS_PER_STEP
         for peer, pull in [*self._pulls.items()]:
             while pull.unchecked and checks:
-                if (held := self.table.get((item := pull.unchecked.popleft()).key)) and held > item:
+                if self.table.get((item := pull.unchecked.popleft()).key) == item:
+                    continue
+                if self.table.replacing(item):
                     pull.outranked.append(item)
                 elif item.key.kind and self.table.lacks(item):
                     checks -= 1

@@ -11,7 +11,7 @@ _RETRY_STEPS = 10
 
 
 class Write(NamedTuple):
-    key: Key
+    key: Key  # the place, as in `Table`
     item: Item | None  # None erases it
 
 
@@ -35,9 +35,9 @@ class Writes:
     def awaits(self, key: Key) -> bool:
         return key in self._unsynced
 
-    def save(self, item: Item) -> None:
-        self._void.discard(item.key)
-        self._begin(Write(item.key, item))
+    def save(self, item: Item, place: Key | None = None) -> None:
+        self._void.discard(place := place or item.key)
+        self._begin(Write(place, item))
 
     def erase(self, key: Key) -> None:
         self._void.add(key)

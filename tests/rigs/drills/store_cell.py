@@ -20,6 +20,9 @@ class Series:
     def admits(self, item):
         return item.value != FORGED
 
+    def spares(self, item, lesser):
+        return False
+
     def voided_by(self, item, shelf):
         return [key for key, each in shelf.items() if self.is_void(each, shelf)]
 

@@ -4,14 +4,16 @@ import struct
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from functools import lru_cache
+from itertools import chain
 from typing import NamedTuple
 
 from fairvolt.control.facts.fact import FIRST_ON_DISK, NEVER_PASSED_ON, NO_ZONE, Fact, FactKind
 from fairvolt.control.orders.focus import Life, life_of
+from fairvolt.control.orders.namesakes import replaces
 from fairvolt.control.orders.order import needs_signature
 from fairvolt.control.orders.voiding import Voiding
 from fairvolt.control.registry.records import Entry
-from fairvolt.store.items import Item, Key, decoded_items
+from fairvolt.store.items import APART, Item, Key, decoded_items
 from fairvolt.store.writes import Write
 
 _FIRST_HOLDER, _SHELVES, _HOSTS = 0x8000_0000, 2**16, 2**14  # `prepare` refuses more hosts
@@ -39,6 +41,9 @@ class FactMeaning:
     def admits(self, item: Item) -> bool:
         return (kept := kept_in(item)) is not None and self._admits(kept.fact)
 
+    def spares(self, item: Item, lesser: Item) -> bool:
+        return spares(item, lesser)
+
     def is_void(self, item: Item, shelf: Mapping[Key, Item]) -> bool:
         voiding = self._voiding.get(item.key.shelf)
         return voiding is not None and (kept := kept_in(item)) is not None and voiding.voids(kept.fact)
@@ -53,8 +58,19 @@ class FactMeaning:
             self.lives[item.key.shelf][kept.fact.subject] = life_of(kept.fact)
         for old in void:
             voiding.remove(old)
-            del self.lives[item.key.shelf][old.subject]
-        return [*map(key_of, void)]
+            self.lives[item.key.shelf].pop(old.subject, None)
+        return [_place_of(old, shelf) for old in void]
+
+
+def spares(item: Item, lesser: Item) -> bool:
+    if item.key.kind != FactKind.ORDER or not ((kept := kept_in(item)) and (other := kept_in(lesser))):
+        return False
+    return kept.fact.key != other.fact.key or (kept.fact > other.fact and not replaces(kept.fact, other.fact))
+
+
+def _place_of(fact: Fact, shelf: Mapping[Key, Item]) -> Key:
+    places = chain(filter(shelf.get, [key_of(fact)]), shelf)
+    return next(place for place in places if (kept := kept_in(shelf[place])) and kept.fact == fact)
 
 
 def key_of(fact: Fact) -> Key:
@@ -66,7 +82,7 @@ def key_of(fact: Fact) -> Key:
 def kept_in(item: Item) -> Kept | None:
     """None if it is malformed."""
     count = int.from_bytes(item.value[:2])
-    if len(item.value) <= (value_at := 2 + 2 * count) or item.value[-1] > 1:
+    if len(item.value) <= (value_at := 2 + 2 * count) or item.value[-1] > 1 or item.key.kind == APART:
         return None
     zones = struct.unpack_from(f">{count}H", item.value, 2)
     fact = Fact(item.key.kind, item.key.subject, item.stamp, zones, item.value[value_at:-1])
@@ -115,4 +131,9 @@ def stored_item(row: Entry) -> Item | None:
         (item,) = decoded_items((row.body or b"")[len(_ROW_FORMAT) : -_CHECK_BYTES])
     except ValueError:
         return None
-    return item if row_of(host, Write(item.key, item)) == row else None
+    place = Key(item.key.shelf, APART, row.version) if is_apart(row) else item.key
+    return item if row_of(host, Write(place, item)) == row else None
+
+
+def is_apart(row: Entry) -> bool:
+    return row.device == FIRST_ON_DISK + APART

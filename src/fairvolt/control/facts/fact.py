@@ -8,6 +8,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from fairvolt.control.registry.records import Entry
+from fairvolt.store.items import APART as APART
 
 FACT_LIMIT_BYTES = 2048
 MOST_ZONES = 900  # of one fact, which leaves room for a value
@@ -18,6 +19,8 @@ NO_ZONE = 0xFFFF
 _HEAD = struct.Struct("<BIQHH")
 FIRST_ON_DISK = 0xFFFFFF00  # a kind is stored in place of a device, and no device has such an id
 _STORED_FORMAT = b"\xf0"  # nor does a record begin so
+_TERMS_BYTES = 5  # an order's value begins with its kind and its terms
+_LENGTH_BITS = 32  # are left free in an order's key, for `namesakes.slot_of`
 
 Key = tuple[int, int]
 
@@ -39,11 +42,11 @@ class FactKind(IntEnum):
 
 _ORDER = FactKind.ORDER.value
 OF_THE_WIRES = FactKind.SWITCH, FactKind.IN_SERVICE
-NEVER_PASSED_ON = FactKind.HOME, FactKind.RUN_OUT, FactKind.HEARSAY, FactKind.LEAPS, FactKind.SWITCH_WORDS
+NEVER_PASSED_ON = FactKind.HOME, FactKind.RUN_OUT, FactKind.HEARSAY, FactKind.LEAPS, FactKind.SWITCH_WORDS, APART
 
 
 class Fact(NamedTuple):
-    """Of two with one key the greater tuple wins, so facts merge in any order, even if two share a version."""
+    """Of two with one key the greater tuple wins, even if they share a version. For orders see `namesakes`."""
 
     kind: int
     subject: int  # 32 bits
@@ -53,9 +56,10 @@ class Fact(NamedTuple):
 
     @property
     def key(self) -> Key:
-        """Whoever gives an order chooses its subject, and must not displace another zone's order with that."""
+        """Whoever gives an order chooses its subject, and must not displace one of another zone or other terms."""
         if self.kind == _ORDER and self.zones:
-            return _ORDER, self.zones[0] << 32 | self.subject
+            name = (self.zones[0] << 32 | self.subject) << 8 * _TERMS_BYTES | int.from_bytes(self.value[:_TERMS_BYTES])
+            return _ORDER, name << _LENGTH_BITS
         return self.kind, self.subject
 
     @property
@@ -91,6 +95,8 @@ def is_fact(entry: Entry) -> bool:
 def stored_fact(entry: Entry) -> Fact | None:
     """None unless the entry is an undamaged one."""
     fact = next(decoded((entry.body or b"")[len(_STORED_FORMAT) :]), None)
+    if fact and fact.kind == _ORDER and entry.device == FIRST_ON_DISK + APART:
+        return fact if _stored(fact) == entry.body else None
     return fact if fact and fact.entry(entry.holder) == entry else None
 
 

@@ -28,6 +28,7 @@ from fairvolt.control.facts.letters import Summary, bucket_of, checksum_in, is_a
 from fairvolt.control.facts.saving import Saving
 from fairvolt.control.frames import Delivery, Mail, addressees
 from fairvolt.control.mesh.airtime import is_crowded
+from fairvolt.control.orders.namesakes import replaces, slot_of
 from fairvolt.control.orders.order import member_named, needs_signature
 from fairvolt.control.registry.records import Entry
 from fairvolt.control.settings import NOBODY, Fleet
@@ -109,14 +110,14 @@ class Facts:
 
     def start(self, stored: Iterable[Entry]) -> None:
         """What controllers find on disk."""
-        found, offers = defaultdict[int, list[Fact]](list), dict[frozenset[Fact], Offer]()
+        found, offers = defaultdict[int, list[tuple[Entry, Fact]]](list), dict[frozenset[Fact], Offer]()
         for entry in stored:
             if fact := stored_fact(entry):
-                found[entry.holder].append(self.widened(fact))
+                found[entry.holder].append((entry, self.widened(fact)))
         for device, own in found.items():
-            holder, offer = self._holders.get(device) or self._holder(self._row(device)), Offer(own)
+            holder, offer = self._holders.get(device) or self._holder(self._row(device)), Offer(fact for _, fact in own)
             holder.take(offers.setdefault(offer.facts, offer))
-            self._save(holder, dropped=[fact for fact in own if fact.key not in holder.facts])
+            self._saving.due += [] if self.keeper else holder.note_found(own)
         self.note_change(found)
 
     def stop(self, rows: Array) -> None:
@@ -290,7 +291,7 @@ class Facts:
     def _has_the_whole(self, holder: Holder, part: bytes) -> bool:
         """A crowd that has an order need not each put it together again, whenever one that lacks it is told."""
         fact = self._assembled.get(checksum_in(part))
-        return fact is not None and holder.facts.get(fact.key) == fact and not holder.has_letters
+        return fact is not None and holder.facts.get(slot_of(fact)) == fact and not holder.has_letters
 
     def _read(self, row: int, mail: Mail) -> None:
         holder = self._holder(row)
@@ -301,7 +302,7 @@ class Facts:
                 if len(self._assembled) >= _MOST_ASSEMBLED:
                     self._assembled.clear()
                 self._assembled[checksum] = fact
-            if fact == holder.facts.get(key := fact.key):
+            if fact == holder.facts.get(key := slot_of(fact)):
                 holder.note_told(key)
             else:
                 self._learn(row, fact, teller=mail.sender)
@@ -309,9 +310,9 @@ class Facts:
     def _keep(self, row: int, fact: Fact, teller: int | None = None) -> bool:
         """Returns whether it took it."""
         holder, fact = self._holder(row), self.widened(fact)
-        held = holder.facts.get(fact.key)
+        held = max(holder.holding.under(fact.key), default=None)
         vouched = self.vouched if fact.kind in OF_THE_WIRES else None  # it also notes a state that is outranked
-        if (held and held >= fact and not vouched) or fact.kind in NEVER_PASSED_ON:
+        if (held and replaces(held, fact) and not vouched) or fact.kind in NEVER_PASSED_ON:
             return False
         is_its_own = (held and held.zones == fact.zones) or member_named(fact) == holder.device
         is_sought = fact.zones == (self.former_homes.get(holder.device),) and holder.device in self.unsure
@@ -365,7 +366,7 @@ class Facts:
         for turn, (after_ticks, tellers) in enumerate(_PUSHES):
             tellers = _PUSHES[0][1] if fact.kind == FactKind.ORDER else tellers  # a paused zone shows few digests
             if is_first or self._thinness[row] >= max(turn, 1) or lots[turn] * self._hearers[row] < tellers:
-                self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
+                self._pushes[self._tick + after_ticks + is_first].append((holder, slot_of(fact)))
         for after_ticks in _LINK_PUSH_TICKS * bool(self._has_only_links[row] and fact.kind in OF_THE_WIRES):
             self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
 
@@ -385,7 +386,7 @@ class Facts:
         holder = self._holder(row)
         differing = {at for at, own in enumerate(holder.buckets(summary.zone)) if own != summary.buckets[at]}
         held = holder.holding.of_zone(summary.zone) if differing else ()
-        holder.tell((fact.key for fact in held if bucket_of(fact) in differing), is_news=False)
+        holder.tell((slot_of(fact) for fact in held if bucket_of(fact) in differing), is_news=False)
         self._sending.setdefault(holder.device, self._tick)
         if not summary.is_reply and any(summary.buckets[at] for at in differing):  # the asker may be the one ahead
             self._summarize(holder, asker, summary.zone, is_reply=True)

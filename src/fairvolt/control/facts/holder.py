@@ -4,10 +4,12 @@ from collections.abc import Collection, Iterable, Mapping
 from functools import reduce
 from operator import xor
 
-from fairvolt.control.facts.fact import Fact, Key
+from fairvolt.control.facts.fact import Fact, FactKind, Key
 from fairvolt.control.facts.holding import Change, Holding, Offer, badges_on
 from fairvolt.control.facts.letters import SENT_AT_ONCE, Reader, first_letters
+from fairvolt.control.facts.rows import Rows
 from fairvolt.control.orders.byline import abridged, restored, tag_of
+from fairvolt.control.orders.namesakes import replaces, slot_of
 from fairvolt.control.orders.order import needs_signature, urgency
 from fairvolt.control.registry.records import Entry
 
@@ -19,11 +21,11 @@ class Holder:
     def __init__(self, device: int, nothing: Holding | None = None) -> None:
         """Holders that begin with the same `nothing` share what they hold alike."""
         self.device, self.holding = device, nothing or Holding()
-        self._reader = Reader()
+        self._reader, self._rows = Reader(), Rows(device)
         self._badges: dict[bytes, bytes] = {}  # of the authors of all its orders so far, by their tags
         self._introductions: set[bytes] = set()  # the checksums of the orders that brought those
         self._unsynced: dict[tuple[int, int], Entry] = {}  # the latest write to each place on the disk
-        self._outbox: dict[Key, bool] = {}  # True for news, and False for an answer
+        self._outbox: dict[Key, bool] = {}  # by slot: True for news, and False for an answer
         self._parts: list[bytes] = []
         self.told_kind = 0  # of the first fact in its last letter
 
@@ -61,8 +63,17 @@ class Holder:
 
     def writes(self, taken: Iterable[Fact], dropped: Iterable[Fact]) -> list[Entry]:
         """It awaits them from now on."""
-        entries = [fact.entry(self.device) for fact in taken]
-        entries += (fact.entry(self.device)._replace(body=None) for fact in dropped)
+        return self._awaited(self._rows.writes(taken, dropped))
+
+    def note_found(self, found: Collection[tuple[Entry, Fact]]) -> list[Entry]:
+        """The rows of its disk, whose facts it was offered. Returns the erasures of those that it has no use for."""
+        for entry, fact in found:
+            if self.facts.get(slot_of(fact)) == fact:
+                self._rows.note(fact, entry[1:3])
+        unused = (entry for entry, fact in found if fact.kind == FactKind.ORDER or fact.key not in self.facts)
+        return self._awaited([entry._replace(body=None) for entry in unused if not self._rows.is_used(entry[1:3])])
+
+    def _awaited(self, entries: list[Entry]) -> list[Entry]:
         self._unsynced |= {(entry.device, entry.version): entry for entry in entries}
         return entries
 
@@ -79,9 +90,9 @@ class Holder:
 
     def has_saved(self, fact: Fact) -> bool:
         """That one, or one that outranks or voids it."""
-        if (held := self.facts.get(fact.key)) is None or held < fact:
+        if not (held := [each for each in self.holding.under(fact.key) if replaces(each, fact)]):
             return not self._unsynced and self.holding.voiding.voids(fact)
-        return not (self._unsynced and self.awaits(held.entry(self.device)))
+        return not (self._unsynced and all(self.awaits(self._rows.entry_of(each)) for each in held))
 
     def tell(self, keys: Iterable[Key], is_news: bool) -> None:
         for key in keys:
@@ -114,7 +125,7 @@ class Holder:
             keys = sorted(self._outbox, key=self._precedence, reverse=True)
             self._parts, taken = first_letters(map(self._as_told, keys))
             for fact in taken:
-                del self._outbox[fact.key]
+                del self._outbox[slot_of(fact)]
             self.told_kind = taken[0].kind
         return self._parts.pop(0)
 
@@ -136,7 +147,7 @@ class Holder:
 
     def _tell_none_of(self, facts: Iterable[Fact]) -> None:
         for fact in facts if self._outbox else ():
-            self._outbox.pop(fact.key, None)
+            self._outbox.pop(slot_of(fact), None)
 
 
 def latest_among(holders: Iterable[Holder], zone: int) -> list[Fact]:

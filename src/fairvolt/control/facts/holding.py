@@ -15,6 +15,7 @@ from weakref import WeakKeyDictionary, WeakValueDictionary
 from fairvolt.control.facts.fact import Fact, FactKind, Key
 from fairvolt.control.facts.letters import BUCKETS, bucket_of
 from fairvolt.control.orders.byline import badge_on
+from fairvolt.control.orders.namesakes import replaces, slot_of
 from fairvolt.control.orders.order import (
     Order,
     binds_a_zone,
@@ -43,13 +44,14 @@ class Holding:
     """It never changes. A new one is empty, and shares nothing with those that stem from another."""
 
     def __init__(self) -> None:
-        self.facts: dict[Key, Fact] = {}
+        self.facts: dict[Key, Fact] = {}  # by slot, as are the others
         self.unsigned: dict[Key, Fact] = {}  # all but orders and sweeps
         self.binding: dict[Key, Fact] = {}  # the orders that may bind a whole zone, other than limits
         self.opt_outs: dict[int, dict[Key, Fact]] = {}  # by member, unless they have ended
         self.voiding = Voiding()
         self.contents = 0  # the same for all that have the same facts
         self._checksums: dict[tuple[int, ...], tuple[int, ...]] = {}  # XORed, by their zones
+        self._timed: dict[Key, tuple[Fact, ...]] = {}  # by key, those whose slot is another
         self._unspent: dict[Key, Fact] = {}
         self._spent_by: Hashable = None
         self._latest: dict[int, list[Key]] = {}
@@ -67,12 +69,16 @@ class Holding:
         }
         return self._unspent.values()
 
+    def under(self, key: Key) -> tuple[Fact, ...]:
+        """Those with that key, of which none replaces another."""
+        return (fact,) if (fact := self.facts.get(key)) else self._timed.get(key, ())
+
     def of_zone(self, zone: int) -> list[Fact]:
         return [fact for fact in self.facts.values() if fact.concerns({zone})]
 
     def latest_order_of(self, zone: int) -> list[Key]:
         if zone not in self._latest:
-            self._latest[zone] = latest_order(self.of_zone(zone))
+            self._latest[zone] = [*map(slot_of, latest_order(self.of_zone(zone)))]
         return self._latest[zone]
 
     def has_any_of(self, zone: int) -> bool:
@@ -88,8 +94,8 @@ class Holding:
         return reduce(xor, chain(self.checksums(zone), others))
 
     def changed(self, taken: Collection[Fact], dropped: Collection[Fact]) -> "Holding":
-        """Each that is `taken` replaces any with its key."""
-        gone = [*dropped, *filter(None, (self.facts.get(fact.key) for fact in taken))]
+        """Each that is `taken` replaces any in its slot."""
+        gone = [*dropped, *filter(None, (self.facts.get(slot_of(fact)) for fact in taken))]
         contents = reduce(xor, map(_fingerprint, chain(taken, gone)), self.contents)
         if (new := self._kin.get(contents)) is None:
             new = self._kin[contents] = self._copy(contents)
@@ -104,10 +110,13 @@ class Holding:
         new.facts, new.unsigned, new.binding = self.facts.copy(), self.unsigned.copy(), self.binding.copy()
         new.opt_outs, new.voiding, new._checksums = self.opt_outs.copy(), self.voiding.copy(), self._checksums.copy()
         new._unspent, new._spent_by, new._kin, new.contents = self._unspent.copy(), self._spent_by, self._kin, contents
+        new._timed = self._timed.copy()
         return new
 
     def _add(self, fact: Fact) -> None:
-        self.facts[key := fact.key] = fact
+        self.facts[key := slot_of(fact)] = fact
+        if key != fact.key:
+            self._timed[fact.key] = (*self._timed.get(fact.key, ()), fact)
         self._count(fact)
         self.voiding.add(fact)
         if not needs_signature(fact):
@@ -118,12 +127,15 @@ class Holding:
             self.opt_outs[member] = {**self.opt_outs.get(member, {}), key: fact}
 
     def _remove(self, fact: Fact) -> None:
+        slot = slot_of(fact)
         for index in (self.facts, self.unsigned, self.binding, self._unspent):
-            index.pop(fact.key, None)
+            index.pop(slot, None)
+        if timed := tuple(each for each in self._timed.pop(fact.key, ()) if each != fact):
+            self._timed[fact.key] = timed
         self._count(fact)
         self.voiding.remove(fact)
         if (member := member_named(fact)) is not None:
-            others = {key: each for key, each in self.opt_outs.pop(member, {}).items() if key != fact.key}
+            others = {key: each for key, each in self.opt_outs.pop(member, {}).items() if key != slot}
             self.opt_outs |= {member: others} if others else {}
 
     def _count(self, fact: Fact) -> None:
@@ -136,7 +148,7 @@ class Holding:
 class Change(NamedTuple):
     holding: Holding  # afterwards
     taken: list[Fact]
-    dropped: list[Fact]  # as void
+    dropped: list[Fact]  # as void, or replaced from another slot
     badges: Mapping[bytes, Fact]  # of the authors of those taken, each with its first order
     rewires: bool  # it is more than orders
     changes_settings: bool
@@ -170,18 +182,21 @@ class Offer:
     def _worked_out(self, holding: Holding) -> Change | None:
         held, voiding = holding.facts, holding.voiding.copy()
         taken, dropped = dict[Key, Fact](), dict[Key, Fact]()
+        namesakes = dict[Key, list[Fact]]()  # of those taken, by key
         for fact in sorted(self.facts, key=_sweeps_first):
-            earlier = None if fact.key in dropped else held.get(fact.key)
-            if (earlier and earlier >= fact) or voiding.voids(fact):
+            earlier = [each for each in holding.under(fact.key) if slot_of(each) not in dropped]
+            if any(replaces(each, fact) for each in earlier) or voiding.voids(fact):
                 continue
+            replaced = (old for old in (*earlier, *namesakes.setdefault(fact.key, [])) if replaces(fact, old))
             kept = chain(taken.values(), (each for key, each in held.items() if key not in taken))
-            for old in voiding.voided_by(fact, kept):
+            for old in (*voiding.voided_by(fact, kept), *replaced):
                 voiding.remove(old)
-                taken.pop(old.key, None)
-                dropped |= {old.key: held[old.key]} if old.key in held else {}
+                taken.pop(slot := slot_of(old), None)
+                dropped |= {slot: held[slot]} if slot in held else {}
             voiding.add(fact)
-            taken[fact.key] = fact
-            dropped.pop(fact.key, None)
+            taken[slot := slot_of(fact)] = fact
+            dropped.pop(slot, None)
+            namesakes[fact.key].append(fact)
         if not (new := [*taken.values()]):
             return None
         after, rewires = holding.changed(new, dropped.values()), not all(map(needs_signature, new))

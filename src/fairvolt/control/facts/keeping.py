@@ -7,6 +7,7 @@ from fairvolt.control.facts.as_items import (
     FactMeaning,
     Kept,
     host_of_store,
+    is_apart,
     is_for_store,
     kept_in,
     key_of,
@@ -17,11 +18,11 @@ from fairvolt.control.facts.as_items import (
 from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, FactKind, is_fact, stored_fact
 from fairvolt.control.facts.host_letters import Binders, pages
 from fairvolt.control.facts.statements import STATED, Notary, Statement, statement_in
-from fairvolt.control.orders.focus import Life
+from fairvolt.control.orders.focus import ALWAYS_TOLD, Life
 from fairvolt.control.orders.order import member_named, needs_signature
 from fairvolt.control.registry.records import Entry
 from fairvolt.control.registry.transport import HostMail, MessageType
-from fairvolt.store.items import Key
+from fairvolt.store.items import Item, Key
 from fairvolt.store.replica import Replica
 from fairvolt.store.writes import Write
 
@@ -47,12 +48,14 @@ class HostStore:
     def __init__(
         self, host: int, cell: Collection[int], boot: int, meaning: FactMeaning, notary: Notary, rows: list[Entry]
     ) -> None:
-        found = {item: row for row in rows if (item := stored_item(row))}
+        found = {item: row for row in rows if not is_apart(row) and (item := stored_item(row))}
+        apart = {place: item for place, item in map(write_in, filter(is_apart, rows)) if item}
         # A peer that meets an item which it does not admit never counts that pull, and so would never catch up.
         self._unsigned = {
             item: row for item, row in found.items() if item.key.kind in STATED and not meaning.admits(item)
         }
-        self.replica = Replica(host, cell, boot, meaning, (item for item in found if item not in self._unsigned))
+        signed = (item for item in found if item not in self._unsigned)
+        self.replica = Replica(host, cell, boot, meaning, signed, apart)
         self.host, self._notary, self._steps = host, notary, 0
         self.switch_filter, self._switch_changes = SwitchFilter(), set[Key]()
         self._lives = meaning.lives
@@ -114,14 +117,15 @@ class HostStore:
         return next(iter(self._facts_at([key_of(fact)])), None)
 
     def on_shelf(self, zone: int) -> list[Fact]:
-        return self._facts_at(self.replica.table.shelf(zone))
+        return _facts_in(self.replica.table.shelf(zone).values())
 
     def orders_of(self, zone: int) -> list[Fact]:
         return [*filter(needs_signature, self.on_shelf(zone))]
 
     def lives_in(self, zone: int) -> Mapping[int, Life]:
         """Of that zone's orders, by subject."""
-        return self._lives.get(zone, {})
+        shared = {key.subject: ALWAYS_TOLD for key in self.replica.table.shared_keys(zone)}
+        return self._lives.get(zone, {}) | shared if shared else self._lives.get(zone, {})
 
     def orders_at(self, zone: int, subjects: Iterable[int]) -> list[Fact]:
         """With the zone's sweep."""
@@ -158,7 +162,8 @@ class HostStore:
             self.file(Kept(signed.fact(), is_for_radio=False))
 
     def opt_outs_of(self, device: int) -> list[Fact]:
-        return self._facts_at(self._opt_outs[device]) if device in self._opt_outs else []
+        held = self._facts_at(self._opt_outs[device]) if device in self._opt_outs else []
+        return [fact for fact in held if member_named(fact) == device]
 
     def of_the_wires(self, is_vetted: bool = True) -> list[Fact]:
         stored = self._facts_at(sorted(self._wires))
@@ -213,12 +218,15 @@ class HostStore:
         if fact.kind in OF_THE_WIRES:
             self._wires.add(key_of(fact))
         elif (member := member_named(fact)) is not None:
-            unswept = filter(self.replica.table.get, self._opt_outs[member])
+            unswept = filter(self.replica.table.under, self._opt_outs[member])
             self._opt_outs[member] = {*unswept, key_of(fact)}
 
     def _facts_at(self, keys: Iterable[Key]) -> list[Fact]:
-        items = filter(None, map(self.replica.table.get, keys))
-        return [kept.fact for kept in map(kept_in, items) if kept]
+        return _facts_in(item for key in keys for item in self.replica.table.under(key).values())
+
+
+def _facts_in(items: Iterable[Item]) -> list[Fact]:
+    return [kept.fact for kept in map(kept_in, items) if kept]
 
 
 class Keeping:

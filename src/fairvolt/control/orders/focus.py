@@ -4,10 +4,10 @@ journal/decisions/orders-at-the-limits.md
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from fairvolt.control.facts.fact import Fact
+from fairvolt.control.facts.fact import Fact, FactKind
 from fairvolt.control.orders.order import CLOCK_ERROR_S, OrderKind, order_in
 from fairvolt.control.orders.superseding import MOST_AHEAD_S
 
@@ -20,6 +20,9 @@ class Life(NamedTuple):
     given_s: int
     waits_until_s: float
     spent_s: float
+
+
+ALWAYS_TOLD = Life(0, 0, -math.inf, math.inf)
 
 
 class Focus(NamedTuple):
@@ -39,11 +42,19 @@ class Choice(NamedTuple):
 def life_of(fact: Fact) -> Life:
     """An order that this release cannot read is always told."""
     if not (order := order_in(fact)):
-        return Life(0, 0, -math.inf, math.inf)
+        return ALWAYS_TOLD
     if order.kind == OrderKind.LIMIT:  # a new one is dated after those that are over too. Holders soon forget them
         is_put_off = order.delay_ticks and not order.ended
         return Life(order.id, order.given_s, order.begins_s if is_put_off else -math.inf, math.inf)
     return Life(order.id, order.given_s, -math.inf, -math.inf if order.ended else order.until_s or math.inf)
+
+
+def lives_of(held: Iterable[Fact]) -> dict[int, Life]:
+    """By subject."""
+    lives = dict[int, Life]()
+    for fact in (each for each in held if each.kind == FactKind.ORDER):
+        lives[fact.subject] = ALWAYS_TOLD if fact.subject in lives else life_of(fact)
+    return lives
 
 
 def chosen(lives: Mapping[int, Life], focus: Focus, given: Sequence[Fact], now_s: float, leapt_s: float) -> Choice:

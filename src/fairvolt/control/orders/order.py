@@ -258,10 +258,10 @@ def ends_for(device: int, zones: Collection[int], held: Mapping[Key, Fact]) -> I
     return (end for end in ends if (end.terms == device if end.kind == OrderKind.OPT_OUT else end.zone in zones))
 
 
-def latest_order(held: list[Fact]) -> list[Key]:
+def latest_order(held: list[Fact]) -> list[Fact]:
     """The order that a neighbor most likely lacks, if there is any."""
-    dated = [(order.given_s, fact.key) for fact in held if (order := order_in(fact))]
-    return [key for _, key in sorted(dated)[-1:]]
+    dated = [(order.given_s, fact.key, fact) for fact in held if (order := order_in(fact))]
+    return [fact for *_, fact in sorted(dated)[-1:]]
 
 
 def _limit_times(order: Order) -> bytes:

@@ -1,0 +1,31 @@
+"""Whoever signs an order chooses its subject. So an order takes another's place only if it binds at least as long.
+
+journal/decisions/namesakes.md
+"""
+
+import math
+
+from fairvolt.control.facts.fact import Fact, FactKind, Key
+from fairvolt.control.orders.order import OrderKind, order_in
+from fairvolt.units import TICKS_PER_S
+
+_ORDER = FactKind.ORDER.value
+
+
+def replaces(fact: Fact, other: Fact) -> bool:
+    """Whether a holder of the first has no use for the other. It is a partial order, so facts merge in any order."""
+    if fact.key != other.key or fact < other:
+        return False
+    return not (own_s := _most_s(fact)) or own_s >= _most_s(other)
+
+
+def slot_of(fact: Fact) -> Key:
+    """Of two facts with one slot, the greater replaces the other. It is the fact's key, unless that has an end."""
+    return (_ORDER, fact.key[1] + most_s) if (most_s := _most_s(fact)) else fact.key
+
+
+def _most_s(fact: Fact) -> int:
+    """An order that is dated ahead lasts only so long, although its end is later. 0 if nothing can cut it short so."""
+    if fact.kind != _ORDER or not (order := order_in(fact)) or order.ended or order.kind == OrderKind.LIMIT:
+        return 0
+    return math.ceil(order.length_ticks / TICKS_PER_S)
