@@ -29,3 +29,5 @@ Stairs would keep both at a spill's end, but take about ten writes to flash, of 
 
 A real-time drill then failed now and then with "no write passes an acknowledged cut or retirement". A derated roof was being retired, and its limit opened from 44 to 99% in steps before that was acknowledged. Earlier its command just ended, and the roof leapt to the same output with no write to judge.
 The check now lets such a write pass the cut only if it is one step of the ramp from a limit that the same start has kept in force, between the first try of a retirement or a release and its answer. For a retirement, some order of the changes must also have the device retired by then. Its vars may go on falling meanwhile, inside the rating. A second reader doctored the record, and showed that the first version missed a leap of the limit and a refused release. Both are caught now (`tests/independent/test_opening.py`).
+
+A third reader looked for correct histories that the check would flag, and found three. An inverter whose timer only the enable restarts gets that enable after each step: with real agents and such an inverter, the check flagged 2 of 3 boxes. A write that is late can find its timer just fired, and is then repeated with its enable. And a limit dips and comes back as `WMax` changes. All three now pass. A step must follow the last within twice the revert time, which was unbounded, and with no write between that ends the limit. An opening never resumes after a restart, since the new start holds no limit.

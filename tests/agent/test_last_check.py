@@ -35,13 +35,13 @@ class Home:
     def kw(self):
         return self.span.nearest(self.own_kw)
 
-    def poll(self, kw=0, kvar=0, scale=1, idle=False):
+    def poll(self, kw=0, kvar=0, scale=1, idle=False, enrolled=True):
         """Returns how far the write has forced the output."""
         self.second += 1
         before_kw, before_kvar = self.kw, self.kvar
         read_kw = self.kw if self.given_kw is None else self.given_kw
         reading = self.values.interpret(Reading(self.second, 1, read_kw, self.kvar, None, self.soc))
-        wanted = SetPoint(kw, kvar, scale, True, idle=idle)
+        wanted = SetPoint(kw, kvar, scale, enrolled, idle=idle)
         commands = self.values.of(wanted, reading, self.ratings, False, takes_span=self.takes_span)
         self.kvar, told_kw = commands[VAR_CONTROL], commands.get(BATTERY_CONTROL)
         if told_kw is None:
@@ -110,6 +110,14 @@ def test_a_cut_that_was_in_force_at_a_takeover_outranks_the_ramp():
     home = Home(BATTERY_ROW, own_kw=5)
     home.values.forget()
     assert home.run(1, scale=0.2) == pytest.approx([1])
+
+
+@pytest.mark.parametrize(("scale", "kws"), [(0.3, [1.5, 1.5]), (0.1, [1.5, 1]), (0.5, [2.5, 2.5])])
+def test_so_does_one_at_an_enrollment_that_cuts_a_retirement_short(scale, kws):
+    home = Home(SOLAR_ROW, own_kw=5)
+    home.run(15, scale=0.3)
+    assert home.run(5, scale=1.002, idle=True, enrolled=False) == pytest.approx([2, 2.5, 3, 3.5, 4], abs=0.02)
+    assert home.run(2, scale=scale) == pytest.approx(kws, abs=0.02)
 
 
 @either_control

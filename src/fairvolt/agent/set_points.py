@@ -74,6 +74,7 @@ class ControlValues:
         self._was_left_to_caps = False
         self._passed_scale: float | None = None  # at which its caps did not hold it
         self.scale = 1.0  # that its last commands were inside
+        self._kept_scale = math.inf  # that they were inside before its limit began to open for a retirement
         self._was_left = False  # to its own settings, which that rating allowed
         self.are_final = True  # they are inside the wanted scale, and are not being trimmed further
 
@@ -113,6 +114,8 @@ class ControlValues:
     def forget(self, but: Collection[str] = ()) -> None:
         """No other control holds a command."""
         self._last = {name: value for name, value in self._last.items() if name in but or (but and value == UNUSED)}
+        if not self._last:
+            self._kept_scale = math.inf
         if BATTERY_CONTROL not in self._last:
             self._battery.forget()
 
@@ -170,7 +173,7 @@ class ControlValues:
         if not (keeps_limit and self._uses(LIMIT_CONTROL)):
             self._kept.forget()
         trims.follow(reading, scale, ratings.is_derated(scale), keeps_limit)
-        held_scale = max(scale, self.scale) if self._last or self._was_left else scale
+        held_scale = self._held_scale(wanted)
         if self.span and self._uses(BATTERY_CONTROL) and not self._battery.binds:  # its job moves freely inside that
             self._last = self._last | {BATTERY_CONTROL: self.span.nearest(reading.p_kw)}
         check = LastCheck(ratings, reading, Write(self._last, self.span), step, held_scale, wanted.idle)
@@ -195,6 +198,12 @@ class ControlValues:
         if keeps_limit:
             self.are_final &= self._kept.has_shown and not self._curtailed_kw  # or more edges follow
         return self._last
+
+    def _held_scale(self, wanted: SetPoint) -> float:
+        """The rating that binds already. An enrollment brings it back at once, however far the limit had opened."""
+        reached = min(self.scale, self._kept_scale)
+        self._kept_scale = math.inf if wanted.enrolled else reached
+        return max(wanted.scale, reached) if self._last or self._was_left else wanted.scale
 
     def _uses(self, control: str) -> bool:
         return self._last.get(control, UNUSED) != UNUSED

@@ -159,7 +159,7 @@ class Box:
             self.verdicts.breach("safety", rule, 1, stuck.source)
 
     def cuts(self):
-        home, needs, pace = self.home, [], (self.home.ramp_kw_s, self.pace.poll_s)
+        home, needs, pace = self.home, [], (self.home.ramp_kw_s, self.pace.poll_s, self.revert_s)
         retiring, releasing = (
             [*leaving_steps(self.commands, self.writes, leaving_spans(self.calls, kind), *pace)]
             for kind in ("retire", "release")
