@@ -8,6 +8,8 @@
 
 **Not chosen.** A note in the operator's folder is missing from its other copies, and would outlast a restore of the machines.
 
-**Left.** One that is restarted before it has heard, or whose disk is from the midst of the handover, does not ask. `fairvolt handover` tells all again, as long as one knows.
+At first only its memory said that it had moved with no word, so one that was restarted before it had heard did not ask again. Its `taken-up.jsonl` now says so.
+
+**Left.** One whose disk is from the midst of the handover, and which the operator had told, does not ask. `fairvolt handover` tells all again, as long as one knows.
 
 **Test.** `cluster/test_handover_end.py`.

@@ -158,3 +158,15 @@ def test_by_default_a_month_of_limits_writes_no_more_stairs_than_hours_pass(monk
             assert home.second % 3600 < 200
         assert home.kw <= RATED_KW * limited.lasting or not will_hold
     assert hours / 2 < home.writes < 2 * hours
+
+
+@pytest.mark.parametrize(
+    "may_command", [True, pytest.param(False, marks=still_broken("no command could bring the lasting limit back"))]
+)
+def test_the_output_rises_to_a_higher_limit_that_has_an_end(may_command, monkeypatch):
+    home = CappedHome(may_command)
+    monkeypatch.setattr(time, "monotonic", lambda: home.second)
+    for limited in [Limited(0.4, 0.4)] * 40 + [Limited(0.6, 0.4)] * 40:
+        home.second_under(limited)
+    assert 1.98 < home.kw < 3.02
+    assert_mended(home.kw > 2.98, 3 - home.kw)

@@ -6,18 +6,21 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import StillBroken, still_broken
 from rigs.boxes.inverter_bench import MAKES
 from rigs.processes.real_cluster import QUIET_CORES
 
 pytest.importorskip("opendssdirect", reason="needs fairvolt[pilot]")
 
 from fairvolt.cli import main
+from fairvolt.errors import InputError
 from fairvolt.launch.pilot.lateness import fell_behind
 from fairvolt.launch.pilot.plant import Plant
-from fairvolt.launch.pilot.street import case, street
+from fairvolt.launch.pilot.street import case, rehearsal, street
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.scenario.links import installed_links
+from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario
 from fairvolt.units import SOLAR
 
@@ -88,3 +91,16 @@ def test_a_scenario_without_boxes_is_refused_at_once(tmp_path, capsys):
     few_boxes(tmp_path / "feeder", slice(0))
     assert main(["pilot", "--scenario", str(tmp_path / "feeder"), "--out", str(tmp_path / "out")]) == 2
     assert "the rig runs 1 to 64 boxes" in capsys.readouterr().err
+
+
+@still_broken("the rig gives no orders, so no audit judges a limit on agents")
+def test_a_rehearsal_takes_an_export_limit(tmp_path):
+    few_boxes(tmp_path / "feeder", [2])
+    scenario = load_scenario(tmp_path / "feeder")
+    limit = {"at_s": 5, "kind": "order", "order": "limit", "zone": scenario.zones[0], "share": 0.4}
+    rehearsal(scenario)
+    try:
+        rehearsal(with_events(scenario, [limit]))
+    except InputError as error:
+        assert "the rig cannot do the order" in str(error)
+        raise StillBroken from error

@@ -123,3 +123,32 @@ def test_a_cell_that_lags_the_operators_clock_is_judged_by_the_versions_that_it_
     ledger = Ledger(False, 10**6)
     ledger.judge(parse(log), {"d": states}, {"d": KVA})
     assert set(ledger.durability.counts) == (set() if is_applied else {"acknowledged but not held"})
+
+
+HALVE = {"kind": "capacity", "scale": 0.5}
+
+
+def live_verdict(log, states, restores):
+    ledger = Ledger(False, 10**6)
+    ledger.judge(parse(log), {"d": states}, {"d": KVA}, lambda _: restores)
+    return "broken" if ledger.durability.counts else "unproven" if ledger.durability.undecided else "kept"
+
+
+@pytest.mark.parametrize(("held_tick", "verdict"), [(350, "kept"), (450, "broken")])
+def test_a_change_that_was_made_again_after_one_restore_must_outlast_the_next(held_tick, verdict):
+    states = [State(0, 0, 1, True), cut := State(100, 1, 0.5, True), State(300, 0, 1, True, unseen_from=300)]
+    states += [again := State(400, 1, 0.5, True), State(600, 0, 1, True, unseen_from=600)]
+    log = lines("a", HALVE, 90, cut) + lines("a", HALVE, 390, again)
+    assert live_verdict(log, states, [Restore(50, 300), Restore(held_tick, 600)]) == verdict
+
+
+@pytest.mark.parametrize(("held_tick", "verdict"), [(50, "kept"), (150, "unproven")])
+@pytest.mark.parametrize("log", [[], lines("a", HALVE, 90, State(200, 1, 0.5, True))], ids=["no log", "a late answer"])
+def test_the_loss_of_a_change_from_before_the_backup_is_never_excused(log, held_tick, verdict):
+    states = [State(0, 0, 1, True), State(100, 1, 0.5, True), State(300, 0, 1, True, unseen_from=300)]
+    assert live_verdict(log, states, [Restore(held_tick, 300)]) == verdict
+
+
+def test_a_change_whose_client_got_no_answer_may_be_lost():
+    states = [State(0, 0, 1, True), State(100, 1, 0.5, True), State(300, 0, 1, True, unseen_from=300)]
+    assert live_verdict(lines("a", HALVE, 90)[:1], states, [Restore(150, 300)]) == "kept"

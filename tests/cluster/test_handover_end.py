@@ -2,9 +2,11 @@
 
 import math
 import shutil
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from cluster.test_changeover import changeover_of, cluster, prepared_again  # noqa: F401
 from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
 from rigs.processes.real_cluster import until
 
@@ -44,3 +46,17 @@ def test_one_host_that_is_left_from_before_a_restore_ends_no_handover(monkeypatc
     monkeypatch.setattr(handover_end, "placements_of", lambda *_: enumerate(Word(1, (), each) for each in told))
     handover_end._ask(changeover, placed, closed)
     assert changeover.note.called == is_believed
+
+
+@pytest.mark.parametrize("was_told", [False, True])
+def test_a_machine_that_has_moved_untold_asks_again_after_a_restart(cluster, monkeypatch, was_told):  # noqa: F811
+    placement, first = prepared_again(cluster, 4).following().plan()["placement"], changeover_of(cluster, 0)
+    first.begin(lambda data: None)
+    if was_told:
+        first.route("/v1/handover", {"move_to": placement})
+    first.generations.latest_placement = placement
+    assert first.begin(lambda data: None).plan()["placement"] == placement
+    monkeypatch.setattr(handover_end, "threading", SimpleNamespace(Event=Mock(), Thread=(thread := Mock())))
+    placed = (restarted := changeover_of(cluster, 0)).begin(lambda data: None)
+    with handover_end.recalling_the_end(restarted, placed):
+        assert thread.called != was_told

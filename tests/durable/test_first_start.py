@@ -5,6 +5,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
+from known_faults import assert_mended, still_broken
 
 from fairvolt import saving
 from fairvolt.host.store_file import FILE_NAME, open_store, read_store
@@ -58,3 +59,8 @@ def test_a_read_only_header_is_damage_even_if_the_table_was_only_in_a_lost_log(t
     assert read_store(path) == ([], False) and (tmp_path / f"damaged-{FILE_NAME}").exists()
     open_store(path).close()
     assert read_store(path) == ([], True)
+
+
+@still_broken("only the index shows that the write was synced, and the power failed before that was written back")
+def test_damage_to_a_synced_last_write_is_reported_however_soon_the_power_fails(tmp_path):
+    assert_mended(not read_store(with_a_bit_of_the_log_flipped(tmp_path, -9, "before") / FILE_NAME).whole, 1)

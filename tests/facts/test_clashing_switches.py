@@ -3,14 +3,21 @@
 import numpy as np
 import pytest
 from rigs.grids.switched_grids import two_feeders, with_switches
+from rigs.grids.tiny_grids import fitted
 
-from fairvolt.cluster.continued_scenario import continued
+from fairvolt.cluster.earlier_agents import EarlierAgents
+from fairvolt.cluster.prepare import prepare
+from fairvolt.cluster.prepare_again import Edition, prepare_again
+from fairvolt.cluster.prepare_agents import prepare_agents, site
 from fairvolt.commissioning.area_map import switch_key
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.errors import InputError
 from fairvolt.scenario.generate import Feeder, lay_out
 from fairvolt.scenario.tie_links import with_tie_links
+from fairvolt.units import BATTERY
+from fairvolt.wire.addresses import loopback_addresses
+from fairvolt.wire.folder import ClusterFolder, edition_id
 
 NAMES = "SW-28535596", "SW-91968262"
 
@@ -30,8 +37,38 @@ def test_a_switchs_state_is_widened_to_its_own_zones_and_to_no_others():
     assert facts.widened(far) == far
 
 
-def test_new_tables_bring_no_switch_that_would_inherit_anothers_state():
-    earlier, later = (with_switches(two_feeders(), **{name: (2, 3, True)}) for name in NAMES)
-    assert continued(earlier, earlier, []).line_switches.name.tolist() == [NAMES[0]]
+def with_switch(name):
+    """Without one if `name` is None."""
+    world = two_feeders(poll_s=0.3)
+    world = fitted(world, {"kwh": world.devices.kwh * (world.devices.kind == BATTERY)})
+    return with_switches(world, S1=(1, 2, True), **{name: (2, 3, True)} if name else {})
+
+
+@pytest.fixture(params=["hosts", "boxes"])
+def prepared(request, tmp_path, monkeypatch):
+    """Prepares one cluster, of which nothing runs, with each of these switches in turn."""
+
+    def on_hosts(tables):
+        if not path.exists():
+            return prepare(tables, path, "corridor", 3)
+        return prepare_again(tables, earlier := Edition(path), earlier.addresses)
+
+    def on_boxes(tables):
+        sites = {row: site(tables, row, at, at) for row, at in enumerate(addresses)}
+        return prepare_agents(tables, path, "corridor", sites, earlier=EarlierAgents(path) if path.exists() else None)
+
+    def ask(*_):
+        number = (plan := ClusterFolder(path).plan())["edition"]
+        return {"joins": [], "edition": number, "edition_id": edition_id(plan, number), "closed_until": 0, "tick": 100}
+
+    path, addresses = tmp_path / "cluster", loopback_addresses(6, 0).hosts
+    monkeypatch.setattr(Edition, "_ask", ask)
+    return lambda *names: [(on_hosts if request.param == "hosts" else on_boxes)(with_switch(name)) for name in names]
+
+
+@pytest.mark.parametrize("between", [[], [None], [None, "other"]], ids=["at once", "after its removal", "much later"])
+def test_new_tables_bring_no_switch_that_would_inherit_anothers_state(prepared, between):
+    prepared(NAMES[0], *between)
     with pytest.raises(InputError, match=f"'{NAMES[1]}' has the same checksum as this cluster's '{NAMES[0]}'"):
-        continued(later, earlier, [])
+        prepared(NAMES[1])
+    prepared(NAMES[0])

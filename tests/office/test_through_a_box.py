@@ -154,3 +154,15 @@ def test_a_second_entry_box_stands_in_and_a_wrong_one_is_named(row, capsys):
     assert row.do("status", "roof1", "--through", "roof0", "--through", far, "--timeout", 60) == 0
     assert row.do("status", "roof1", "--through", "roof9") == 2 and "no box 'roof9'" in capsys.readouterr().err
     assert row.do("status", "roof1", "--through", "none", "--timeout", 0) == 3
+
+
+@pytest.mark.parametrize("good_one_first", [True, False])
+def test_the_summary_needs_no_entry_box_whose_figures_another_has_brought(row, good_one_first):
+    entry_boxes = ("--through", "roof0"), ("--through", "roof3")  # the office cannot reach the second
+    first, second = entry_boxes if good_one_first else entry_boxes[::-1]
+    assert row.do("status", "--summary", *first, *second) == 0
+
+
+def test_but_it_names_one_that_no_other_has_reached(row, capsys):
+    assert row.do("status", "--summary", "--through", "roof3") == 3
+    assert "the entry box" in capsys.readouterr().err

@@ -4,6 +4,7 @@ import random
 from types import SimpleNamespace
 
 import pytest
+from known_faults import assert_mended, still_broken
 from orders.test_order_facts import DAY_S, NOW_S, Bench
 from rigs.processes.credentials import AUTHORITY, keyring_of
 
@@ -201,3 +202,14 @@ def test_the_operators_pause_has_no_byline_while_a_silent_box_may_be_of_0_3(benc
     giving.take([reply, reply, {"status": "retry", "reason": "no answer"} if is_silent else reply], NOW_S)
     has_byline = parts_of(fact_from_text(*giving.message["signed"])).byline is not None
     assert has_byline != (may_run_0_3 and is_silent)
+
+
+@pytest.mark.parametrize(
+    "verbs", ["limit resume", pytest.param("limit", marks=still_broken("only an end shows that one has been replaced"))]
+)
+def test_a_persons_limits_with_no_end_that_are_given_ahead_do_not_pile_up(bench, verbs):
+    key = key_of("cy", verbs)
+    for n in range(12):
+        bench.set_clock(now_s := NOW_S + 300 * n)
+        assert bench.give("limit", now_s, key, id=f"{n}", share=0.5, in_s=60)["status"] == "acknowledged"
+    assert_mended(len(bylines(bench)) <= 4, len(bylines(bench)))

@@ -66,3 +66,20 @@ def test_a_moved_device_is_held_to_the_pause_of_its_former_zone(heirs, ratio, ru
     pause = order(0, "pause", "former", held_by=["d3"], inherited_by=heirs)
     summary = audit(with_events(line, [pause]), ratio=steps((0, [0.3, 0.3, 0.3, ratio])))
     assert broken(summary, "fairness") | broken(summary, "durability") == rules
+
+
+@pytest.mark.parametrize(
+    ("weather", "ratio", "rules"),
+    [
+        pytest.param({"kind": "load", "to": 1.6}, 0, {"order not obeyed"}, id="idle"),
+        pytest.param({"kind": "source", "to": 1.05}, -1.3, set(), id="curtails for it"),
+    ],
+)
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_an_inherited_band_is_judged_as_its_new_zones_would_be(is_inherited, weather, ratio, rules):
+    line, names = feeder(duration_s=45), ["d0", "d1", "d2", "d3"]
+    line = replace(line, zones=(*line.zones, "former"))
+    whose = {"zone": "former", "inherited_by": names} if is_inherited else {"zone": line.zones[0]}
+    band = order(0, "band", band_pu=[0.98, 1.02], held_by=names, **whose)
+    summary = audit(with_events(line, [{"at_s": 0} | weather, band]), ratio=steps((0, ratio)))
+    assert broken(summary, "durability") | broken(summary, "harm") == rules

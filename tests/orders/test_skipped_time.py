@@ -8,6 +8,7 @@ from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from orders.test_new_tables import FIRST_ZONE, HOST_OF_3, TABLES, Running
 from rigs.runs.ordered_zones import crash, order
 
@@ -158,3 +159,16 @@ def test_so_it_is_for_a_limit_that_was_given_by_hand(tmp_path):
     note_leap(tmp_path, TABLES.zones, Leap(99, 400), 500, TABLES)
     last = Record(tmp_path).scenario.events[-1]
     assert (last.at_s, last.fields["share"], last.fields["for_s"]) == (50, 0.4, pytest.approx(25))
+
+
+@pytest.mark.parametrize(
+    "pace", [1, pytest.param(4, marks=still_broken("hosts time an order by ticks, and a first start skips none"))]
+)
+def test_a_pause_lasts_its_time_by_the_wall_clock_while_ticks_are_made_up(pace):
+    running = Running(TABLES)
+    assert running.give("pause", id="crew", for_s=20)["status"] == "acknowledged"
+    step, first_s = running.node.step, running._run.grid.tick / 10
+    running.node.step = lambda tick, clock_s, measured: step(tick, first_s + (clock_s - first_s) / pace, measured)
+    running.wait(pace * 10)
+    assert running.idle in ([], [0, 1, 2, 3])
+    assert_mended(running.idle, 1)

@@ -7,7 +7,6 @@ import numpy as np
 
 from fairvolt.cluster.order_ids import with_earlier_order_ids
 from fairvolt.cluster.zone_changes import with_zones_of
-from fairvolt.commissioning.area_map import switch_key
 from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_device
 from fairvolt.scenario.forks import cut_as_before
@@ -52,7 +51,6 @@ def continued(
         # As when it was installed, it is absent until a request enrolls it.
         absent = Event(NEVER_S, "enroll", np.unique(new.devices.bus[rows]), rows, number=len(new.events))
         new = replace(new, events=(*new.events, absent))
-    _require_distinct_switches(new, earlier)
     _require_same_basis(new, earlier)
     _require_same_requests(new, earlier)
     return new
@@ -61,14 +59,6 @@ def continued(
 def as_present(scenario: Scenario) -> Scenario:
     """For commissioning, which gives an absent device no duties. Installed ones have been enrolled since."""
     return replace(scenario, events=tuple(event for event in scenario.events if not _marks_installed(event)))
-
-
-def _require_distinct_switches(new: Scenario, earlier: Scenario) -> None:
-    """A state is stored under the checksum of its switch's name, so a new switch would inherit the other's."""
-    former = {switch_key(name): name for name in earlier.line_switches.name}
-    for name in sorted({*new.line_switches.name} - {*earlier.line_switches.name}):
-        if other := former.get(switch_key(name)):
-            raise InputError(f"switches.csv: {name!r} has the same checksum as this cluster's {other!r}; rename it")
 
 
 def _with_zones_named(earlier: Scenario, zones: Sequence[str]) -> Scenario:

@@ -14,6 +14,7 @@ from fairvolt.cluster.continued_scenario import as_present, continued
 from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_again
 from fairvolt.cluster.order_ids import with_orders_of
 from fairvolt.cluster.prepare import grids_of_devices, jobs_for, with_cells, write_placed, written_tables
+from fairvolt.cluster.switch_names import require_distinct_switches
 from fairvolt.cluster.zone_changes import ask_to_leave, former_homes, leavers
 from fairvolt.commissioning.commission import commission
 from fairvolt.errors import CutShort, InputError
@@ -49,6 +50,7 @@ from fairvolt.wire.moves import Moves
 from fairvolt.wire.zones import zones_of
 from fairvolt.workers import in_parallel
 
+_REMOVED_SWITCHES = "removed_switches"
 _PATIENCE_S = 10.0
 
 
@@ -190,6 +192,9 @@ def _require_runnable(written: Scenario, read_back: Scenario) -> None:
 def _checked(new: Scenario, earlier: Edition, addresses: Addresses) -> tuple[Scenario, Array]:
     """With the grid process of each device."""
     scenario = continued(new, earlier.scenario, earlier.joins, earlier.tick, earlier.plan.get("orders", ()))
+    require_distinct_switches(
+        scenario, [*earlier.scenario.line_switches.name, *earlier.plan.get(_REMOVED_SWITCHES, ())]
+    )
     hosts = len(addresses.serving)
     if not 1 <= hosts <= len(scenario.devices):
         raise InputError(f"hosts: must be from 1 to {len(scenario.devices):,}, not {hosts}")
@@ -254,6 +259,8 @@ def _write(
     plan["latecomers"] = latecomers(scenario, earlier.scenario, requests, earlier.plan.get("latecomers", {}))
     plan["orders"] = with_orders_of(earlier.scenario, earlier.plan.get("orders", ()))
     plan["former_homes"] = former_homes(scenario, earlier.scenario, earlier.plan.get("former_homes", ()))
+    if removed := {*earlier.scenario.line_switches.name} - {*scenario.line_switches.name}:
+        plan[_REMOVED_SWITCHES] = sorted(removed.union(earlier.plan.get(_REMOVED_SWITCHES, ())))
     present = Regions(as_present(scenario), Regions(scenario).bus_rows)
     parts = parts_of(present, plan["region_grids"], cells)
     fleets = list(in_parallel(commission, list(parts), jobs_for(scenario)))

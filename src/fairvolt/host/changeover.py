@@ -58,7 +58,6 @@ class Changeover(Stop):
         self.lacking: set[int] = set()  # the hosts from which it has yet to fetch
         self.told_addresses: dict[int, Address] = {}  # where the operator finds those hosts
         self._plan: dict[str, Any] = {}  # of this start
-        self.has_moved_untold = False  # it moved without the operator's word, so perhaps long after the others
         self._begins_again = self._was_told = False
         self._ordered = self._latest = 0  # the placement that the operator ordered, and the folder's latest
         self._is_undone: bool | None = None  # whether the handover that added this host was undone, once it has asked
@@ -95,8 +94,8 @@ class Changeover(Stop):
             )
         due = max(self._due, self.taken_up.placement, plan["placement"])
         if due > self.taken_up.placement:
-            self.note(placement=due, fetched=(), **self._edition if due in (plan["placement"], self._latest) else {})
-            self.has_moved_untold = not self._was_told
+            edition = self._edition if due in (plan["placement"], self._latest) else {}
+            self.note(placement=due, fetched=(), moved_untold=not self._was_told, **edition)
             log("placement_changed", placement=due)
         if due not in (plan["placement"], self._latest):
             raise InputError(f"{folder.path}: {_UNKNOWN_EDITION}")

@@ -16,7 +16,7 @@ _GAP_S = 1.0
 @contextmanager
 def recalling_the_end(changeover: Changeover, placed: ClusterFolder) -> Iterator[None]:
     closed = threading.Event()
-    if changeover.has_moved_untold:
+    if changeover.taken_up.moved_untold:
         threading.Thread(target=_ask, args=[changeover, placed, closed], daemon=True).start()
     try:
         yield

@@ -61,6 +61,13 @@ class ScriptedNode(HostedNode):
         self._frozen: tuple[Array, Saved] | None = None
         self._next_waking_tick = _NEVER
         self._begun = False
+        self._outages: list[tuple[range, set[int]]] = []  # their ticks, and the hosts of the controllers that they stop
+
+    def note_outages(self, outages: Iterable[Fault]) -> None:
+        """These among its faults are on the wires, which no host depends on."""
+        for outage in outages:
+            rows, _ = self.core.rows(np.array(outage.ids, np.uint32))
+            self._outages.append((range(outage.tick, outage.end_tick), {*self.placement.hosts[rows].tolist()}))
 
     def add(self, event: Fault | RadioEvent) -> None:
         if isinstance(event, Fault):
@@ -72,6 +79,9 @@ class ScriptedNode(HostedNode):
     def step(self, tick: int, clock_s: float, measurements: Array) -> Output:
         self._suffer(tick)
         self._begun = True
+        if self._outages:
+            in_outage = {host for ticks, hosts in self._outages if tick in ticks for host in hosts}
+            self.core.hosts_in_outage = in_outage - self._network.down(tick)
         self._switch_radios.tell(tick, self.core)
         output = super().step(tick, clock_s, measurements)
         return output._replace(host_mail=self._network.passing(tick, output.host_mail)) if output.host_mail else output

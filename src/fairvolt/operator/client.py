@@ -33,7 +33,7 @@ from fairvolt.operator.log import Json
 from fairvolt.operator.mesh_rounds import MeshRounds
 from fairvolt.operator.outdated import OUTDATED, why_list_is_outdated, why_outdated
 from fairvolt.operator.patience import Patience
-from fairvolt.operator.roster import Roster
+from fairvolt.operator.roster import Roster, was_prepared_by_0_3
 from fairvolt.operator.tagged_names import note_tagged_names, tagged_names
 from fairvolt.wire.service import allow_many_sockets
 
@@ -134,7 +134,7 @@ class Client:
                     return [places()[each] for each in ids if each in places()]
             return None
 
-        return Roster(self._host_of, neighbors_of, may_run_0_3="probe_reaches" not in self._plan)  # 0.4.0 added it
+        return Roster(self._host_of, neighbors_of, may_run_0_3=was_prepared_by_0_3(self._plan))
 
     @property
     def has_agents(self) -> bool:

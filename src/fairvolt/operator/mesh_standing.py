@@ -40,7 +40,7 @@ def mesh_figures(access: MeshAccess, may_wait: bool, expected: Collection[int] =
 
 def _read(access: MeshAccess, may_wait: bool) -> tuple[MeshFigures, float]:
     """With the time for which more answers may come."""
-    found, late_s = MeshFigures([], set(), 0.0, [], set()), 0.0
+    found, late_s, unanswered = MeshFigures([], set(), 0.0, [], set()), 0.0, dict[int, str]()
     for entry_box in (each for each in access.entry_boxes if each.number not in found.boxes):
         until_s = time.monotonic() + _LONGEST_ROUND_S
         while "zones" in (reply := call(entry_box.address, access.direct, FIGURES_PATH, None, _ENTRY_BOX_S)[1]):
@@ -49,7 +49,7 @@ def _read(access: MeshAccess, may_wait: bool) -> tuple[MeshFigures, float]:
             time.sleep(_ASK_AGAIN_S)
         late_s = max(late_s, reply.get("late_s", 0))
         if "zones" not in reply:
-            found.problems.append(f"the entry box {entry_box.name}: {reply.get('reason')}")
+            unanswered[entry_box.number] = f"the entry box {entry_box.name}: {reply.get('reason')}"
         for zone in (each for each in reply.get("zones", ()) if found.boxes.isdisjoint(each["boxes"])):
             figures = zone["figures"] | {"airtime_seconds_total": zone["figures"]["airtime"]}
             if is_well(figures) and not _is_vouched_for(access, bytes.fromhex(reply.get("key", "")), zone, may_wait):
@@ -59,6 +59,7 @@ def _read(access: MeshAccess, may_wait: bool) -> tuple[MeshFigures, float]:
             found.parts.append((zone["zone"], figures))
             found.boxes.update(zone["boxes"])
             found = found._replace(age_s=max(found.age_s, reply["age_s"]))
+    found.problems[:0] = [why for number, why in unanswered.items() if number not in found.boxes]
     return found, late_s
 
 

@@ -4,6 +4,11 @@ from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
 
+def was_prepared_by_0_3(plan: Mapping[str, object]) -> bool:
+    """And no later `prepare` has found all its boxes upgraded."""
+    return "probe_reaches" not in plan or "may_run_0_3" in plan  # 0.4.0 added the first
+
+
 class Roster(NamedTuple):
     machine_of: Mapping[str, int] = {}  # by device
     neighbors_of: Callable[[int], Collection[int] | None] = lambda _: None  # a box's, by radio, if they are known

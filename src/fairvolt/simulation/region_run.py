@@ -18,6 +18,7 @@ from fairvolt.operator.scripted import Operator
 from fairvolt.operator.scripted_orders import VirtualOrders, scripted_orders
 from fairvolt.radio.links import radio_events
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.switchgear import power_cuts
 from fairvolt.units import TICKS_PER_S, Array
 
 
@@ -48,6 +49,7 @@ class VirtualCluster:
             VirtualDisk(),
             switch_reports=switch_reports(region),
         )
+        self.node.note_outages(faults(region, events=power_cuts(region)))
         self.orders = VirtualOrders(region, self.node) if scripted_orders(region) else None
 
     def step(self, tick: int, measurements: Array) -> tuple[Array, Array]:

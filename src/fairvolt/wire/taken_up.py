@@ -19,6 +19,7 @@ class TakenUp(NamedTuple):
     fetched: tuple[int, ...] = ()  # the hosts that have given it what it needs under `placement`
     edition_id: str = ""
     runs: tuple[int, ...] = ()  # starts of grid processes that had a quorum while this edition's handover was to come
+    moved_untold: bool = False  # to `placement`, without the operator's word, so perhaps long after the others
 
     @classmethod
     def read(cls, data: Path) -> "TakenUp":

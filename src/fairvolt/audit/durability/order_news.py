@@ -150,6 +150,10 @@ class GivenOrder:
         """Its end tells of it too."""
         return self._news.known | self._end.known if self._end else self._news.known
 
+    def zones(self, zone_of_device: Array) -> list[int]:
+        """Its own, and those into which devices have taken it."""
+        return sorted({self.zone, *zone_of_device[self._heirs].tolist()})
+
     def has_begun_for_good(self, tick: int) -> bool:
         """By that tick, or by the time of its resume."""
         return self._news.is_sure and self.begins_at <= (self._end.tick if self._end else tick)

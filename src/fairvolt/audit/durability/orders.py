@@ -137,8 +137,8 @@ class Orders:
                 if order.is_changing(tick):  # from then on, either floor will do
                     unbound &= ~(order.may_bind & ~is_bound & plant.is_battery)
             elif order.kind == "band":
-                until = order.changed_at(tick) + SETTLE_TICKS
-                self._unsettled_until[order.zone] = max(until, self._unsettled_until[order.zone])
+                until, zones = order.changed_at(tick) + SETTLE_TICKS, order.zones(zone)
+                self._unsettled_until[zones] = np.maximum(until, self._unsettled_until[zones])
             elif order.kind != "limit":
                 unbound &= ~order.may_bind
                 (on_its_word if is_hearsay else idled)[order.may_bind] = True
@@ -247,10 +247,28 @@ class Orders:
     def _check_band(self, stretch: Stretch, order: GivenOrder) -> None:
         """Only the plain case is a breach: no bus is near the other edge, and its group has vars left."""
         plant, block, groups, (low_pu, high_pu) = self._plant, stretch.block, stretch.groups, order.fields["band_pu"]
-        tick, zone = int(stretch.ticks[-1]), order.zone
+        tick, zones = int(stretch.ticks[-1]), order.zones(zone_of_device := plant.scenario.devices.zone)
         is_news = (order.bound_since >= stretch.first_tick) & (order.bound_since <= tick)
-        is_news |= (plant.scenario.devices.zone == zone) & order.may_change_within(stretch.first_tick, tick)
+        is_news |= np.isin(zone_of_device, zones) & order.may_change_within(stretch.first_tick, tick)
         plant.has_new_band |= is_news
+        for zone in zones:
+            self._narrow(stretch, zone, low_pu, high_pu)
+        way = 1 * (block.v_pu[-1] < low_pu - _BAND_SLACK_PU) - (block.v_pu[-1] > high_pu + _BAND_SLACK_PU)
+        used = block.cmd_kvar[-1] / np.maximum(VAR_SHARE * plant.kva * block.scale[-1], plant.rounding_kw)
+        most_used = np.where(way > 0, *(groups.spread(groups.reduce(np.maximum, each), 1) for each in (used, -used)))
+        slack = (way != 0) & (most_used < _NEARLY_ALL) & ~stretch.standing.faulty
+        slack &= plant.scenario.buses.watched[plant.scenario.devices.bus]
+        slack &= (order.bound_since < NEVER) & (tick > self._strained_until[zone_of_device])
+        order.slack_since[:] = np.where(slack, np.minimum(order.slack_since, tick), NEVER)
+        allowed_ticks = np.clip(stretch.excuse_ticks, DEADLINE_TICKS, SETTLE_TICKS)
+        wrong = stretch.ticks[:, None] > order.slack_since + allowed_ticks
+        source_pu = np.broadcast_to(stretch.skies[-1][2], plant.zone_of_bus.shape)[np.isin(plant.zone_of_bus, zones)]
+        if block.steppers.size or ((source_pu < low_pu) | (source_pu > high_pu)).any():
+            wrong &= self._gain_pu(stretch, way * wrong[-1]) >= HELD_PU
+        self._flag(stretch, wrong, order, "its bus stays outside that band, and its group has vars left")
+
+    def _narrow(self, stretch: Stretch, zone: int, low_pu: float, high_pu: float) -> None:
+        plant, tick = self._plant, int(stretch.ticks[-1])
         least_pu, most_pu = plant.ordered_band_pu.get(zone, plant.scenario.band_pu)
         plant.ordered_band_pu[zone] = max(least_pu, low_pu), min(most_pu, high_pu)
         if plant.high_pu - high_pu >= self._narrowed_pu[zone]:
@@ -258,19 +276,6 @@ class Orders:
         v_pu = stretch.voltages.judged_pu[:, (plant.zone_of_bus == zone) & plant.scenario.buses.watched]
         if v_pu.min(initial=2) < low_pu + _NEAR_PU and v_pu.max(initial=0) > high_pu - _NEAR_PU:
             self._strained_until[zone] = tick + SETTLE_TICKS
-        way = 1 * (block.v_pu[-1] < low_pu - _BAND_SLACK_PU) - (block.v_pu[-1] > high_pu + _BAND_SLACK_PU)
-        used = block.cmd_kvar[-1] / np.maximum(VAR_SHARE * plant.kva * block.scale[-1], plant.rounding_kw)
-        most_used = np.where(way > 0, *(groups.spread(groups.reduce(np.maximum, each), 1) for each in (used, -used)))
-        slack = (way != 0) & (most_used < _NEARLY_ALL) & ~stretch.standing.faulty
-        slack &= plant.scenario.buses.watched[plant.scenario.devices.bus]
-        slack &= (order.bound_since < NEVER) & (tick > self._strained_until[zone])
-        order.slack_since[:] = np.where(slack, np.minimum(order.slack_since, tick), NEVER)
-        allowed_ticks = np.clip(stretch.excuse_ticks, DEADLINE_TICKS, SETTLE_TICKS)
-        wrong = stretch.ticks[:, None] > order.slack_since + allowed_ticks
-        source_pu = np.broadcast_to(stretch.skies[-1][2], plant.zone_of_bus.shape)[plant.zone_of_bus == zone]
-        if block.steppers.size or ((source_pu < low_pu) | (source_pu > high_pu)).any():
-            wrong &= self._gain_pu(stretch, way * wrong[-1]) >= HELD_PU
-        self._flag(stretch, wrong, order, "its bus stays outside that band, and its group has vars left")
 
     def _gain_pu(self, stretch: Stretch, way: Array) -> Array:
         """How far its group's headroom would move each device's bus that way, once the taps had come to rest."""

@@ -41,6 +41,7 @@ class Request:
     announced: bool = False  # it was logged before it was sent
     refused: bool = False
     answer: State | None = None  # the first acknowledgment, with the tick that it cites
+    answers: list[State] = field(default_factory=list)  # those of its repeats too
     acknowledged_s: float = math.inf
     last_logged_s: float = -math.inf
     by_hand: bool = False
@@ -80,11 +81,11 @@ def parse(lines: Iterable[Mapping[str, Any]]) -> list[Request]:
             is_answer = line["status"] != "sent" and request.tries and request.tries[-1][1] == "sent"
             request.tries.append((request.tries.pop()[0] if is_answer else t_s, line["status"]))
             request.refused |= line["status"] == "refused"
-            if line["status"] == "acknowledged" and t_s < request.acknowledged_s:
-                request.acknowledged_s = t_s
-                request.answer = State(
-                    int(line["tick"]), int(line["version"]), float(line["new_scale"]), line["enrolled"]
-                )
+            if line["status"] == "acknowledged":
+                answer = State(int(line["tick"]), int(line["version"]), float(line["new_scale"]), line["enrolled"])
+                request.answers.append(answer)
+                if t_s < request.acknowledged_s:
+                    request.acknowledged_s, request.answer = t_s, answer
         except KeyError as error:
             raise InputError(f"{where}: has no field {error}") from error
         except (TypeError, ValueError, OverflowError) as error:
@@ -130,36 +131,55 @@ class Ledger:
     def _judge_device(self, device: str, requests: list[Request], states: list[State], kva: float) -> None:
         causes = _causes(requests, states, kva, self._closed)
         done = {request: states[step + 1] for step, request in causes.items()}
+        changes: list[tuple[State, Request | None]] = []  # since the last break
         for step, (old, new) in enumerate(pairwise(states)):
             change = f"scale {old.scale:.6g} became {new.scale:.6g}, enrolled {old.enrolled} became {new.enrolled}"
             earlier = (r for r, commit in done.items() if commit.tick < new.tick and _same(r.applied(old, kva), new))
             if new.unseen_from is not None:
-                self._judge_break(requests, new)
+                self._judge_break(device, requests, changes, new)
+                changes = []
             elif new.version <= old.version:
                 self._broken(
                     "change undone", new.tick, device, f"{change}, as version {old.version} became {new.version}"
                 )
-            elif step in causes or _same((old.scale, old.enrolled), new):
+            elif _same((old.scale, old.enrolled), new):
                 continue
+            elif step in causes:
+                changes.append((new, causes[step]))
             elif repeat := next((r for r in earlier if self._repeats(r, done[r], new)), None):
                 self._broken("applied twice", new.tick, device, f"{change}, by request {repeat.id} again")
             elif self._closed:
                 self._broken("change undone", new.tick, device, f"{change}, which no request asked for")
             else:
                 self.unlogged.append((device, new.tick))
+                changes.append((new, None))
         for request in requests:
             if request.answer and self._from_tick <= max(request.answer.tick, 0) < self._recorded_ticks:
                 self._judge_answer(request, request.answer, done.get(request), states, kva)
 
-    def _judge_break(self, requests: list[Request], after: State) -> None:
-        """Whatever a break in the record hides, it takes back nothing that was acknowledged."""
+    def _judge_break(
+        self, device: str, requests: list[Request], changes: list[tuple[State, Request | None]], after: State
+    ) -> None:
+        """Whatever a break in the record hides, it takes back nothing that was acknowledged.
+
+        Only a logged acknowledgment proves that a change had reached the disks of a backup. Any other is in doubt.
+        """
+
+        def is_lost(state: State) -> bool:
+            is_gone = state.tick < after.tick and not _includes(after, state)
+            return is_gone and not self._is_taken_back(state.tick, after.tick)
+
+        held = f"its inverter then held {after.version}, at scale {after.scale:.6g}"
         for request in requests:
-            if (answer := request.answer) and answer.tick < after.tick and not _includes(after, answer):
-                if self._is_taken_back(answer.tick, after.tick):
-                    continue
-                detail = f"request {request.id} had version {answer.version}; its inverter then held {after.version}"
-                self._broken("change undone", after.tick, request.device, f"{detail}, at scale {after.scale:.6g}")
-                return
+            if answer := next(filter(is_lost, request.answers), None):
+                detail = f"request {request.id} had version {answer.version}; {held}"
+                return self._broken("change undone", after.tick, device, detail)
+        for change, cause in changes if after.tick >= self._from_tick else ():
+            may_be_promised = not cause or (cause.answer and cause.answer.tick < after.tick)
+            is_restored = any(change.tick < restore.first_tick <= after.tick for restore in self._restores)
+            if may_be_promised and is_restored and is_lost(change):
+                detail = f"the change of {change.tick / TICKS_PER_S:g} s had version {change.version}; {held}"
+                self.durability.doubt(Breach("change undone", after.tick / TICKS_PER_S, detail, devices=(device,)))
 
     def _is_taken_back(self, tick: int, by_tick: int) -> bool:
         return any(restore.takes_back(tick) and restore.first_tick <= by_tick for restore in self._restores)
