@@ -149,3 +149,17 @@ def test_a_resume_is_not_refused_while_silent_machines_may_hold_its_order(view):
     giving = Giving({"order": "resume", "ends": ["crew"]}, bench._zone._replace(hosts=[*range(6)]), KEY)
     giving.take([view(reply(bench, giving.message))], NOW_S)
     assert giving.answer["status"] == "retry"
+
+
+def test_no_store_says_that_it_has_saved_a_switch_state_that_it_was_not_asked_about():
+    bench = on_time()
+    message = {"switch": bench.node.fleet.maps[0].switches[0], "state": "open", "version": 2**40}
+
+    def saved(**fields):
+        answer = bench.node.take_switch(parse_switch(message | fields), bench._ids)
+        return {store["saved"] for store in answer["stores"]}, answer["stored"]
+
+    before_any_write, stored = saved()
+    assert before_any_write == saved(stored=stored)[0] == {False}
+    bench.wait(2)
+    assert saved(stored=stored)[0] == {True}

@@ -174,7 +174,7 @@ class HostedNode:
     def take_switch(self, request: SwitchRequest, ids: Mapping[str, int]) -> dict[str, Any]:
         hosts = self._hosts_reached()
         answer = answer_switch(self.core, self.switch_version(), request, ids, hosts) if self.up_to_date else _NO_CLOCK
-        return self._as_synced(answer | votes(self.core, hosts, filter(None, [request.awaited])))
+        return self._as_synced(answer | votes(self.core, hosts, [request.awaited] if request.awaited else None))
 
     def outputs(self) -> Outputs:
         measured, depth = self.core.readings()[0], self._limit_depths()

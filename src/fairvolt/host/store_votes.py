@@ -1,6 +1,6 @@
 """What a host says of its store to a writer that counts a quorum, with `store.acknowledgment`."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from typing import TYPE_CHECKING, Any
 
 from fairvolt.control.facts.fact import Fact
@@ -9,16 +9,16 @@ if TYPE_CHECKING:
     from fairvolt.control.node import Node
 
 
-def votes(node: "Node", hosts: Collection[int], facts: Iterable[Fact]) -> dict[str, Any]:
-    """For each of those hosts, whether it has synced all these facts. A box has no store."""
+def votes(node: "Node", hosts: Collection[int], facts: Collection[Fact] | None) -> dict[str, Any]:
+    """For each of those hosts, whether it has synced all these facts, which is false of None. A box has no store."""
     if not node.keeping.stores:
         return {}
-    facts, stores = [*facts], {host: node.keeping.stores[host] for host in hosts}
+    stores = {host: node.keeping.stores[host] for host in hosts}
     said = [
         {
             "host": host,
             "boot": store.replica.boot,
-            "saved": all(map(store.has_synced, facts)),
+            "saved": facts is not None and all(map(store.has_synced, facts)),
             "counts": store.replica.counts,
         }
         for host, store in stores.items()
