@@ -12,7 +12,7 @@ from fairvolt.control.facts.holder import Holder
 from fairvolt.control.orders.byline import Byline, Origin, Signed, parts_of
 from fairvolt.control.orders.order import Order, OrderKind, Sweep, order_in
 from fairvolt.control.orders.signatures import public_key_of, signed
-from fairvolt.host.order_authors import admit_authors
+from fairvolt.host.order_authors import admit_authors, with_bylines
 from fairvolt.host.order_desk import fact_from_text, parse_orders
 from fairvolt.keys import signer
 from fairvolt.keys.authority import Authority
@@ -213,3 +213,9 @@ def test_a_persons_limits_with_no_end_that_are_given_ahead_do_not_pile_up(bench,
         bench.set_clock(now_s := NOW_S + 300 * n)
         assert bench.give("limit", now_s, key, id=f"{n}", share=0.5, in_s=60)["status"] == "acknowledged"
     assert_mended(len(bylines(bench)) <= 4, len(bylines(bench)))
+
+
+def test_the_status_names_the_author_of_a_timed_order_too(bench):
+    bench.give("pause", key=ANN, id="crew", for_s=100)
+    (listed,) = with_bylines(bench.orders.described(0), bench.node.core, 0)["orders"]
+    assert (listed["name"], listed["author"]) == ("crew", "ann")

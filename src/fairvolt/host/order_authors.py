@@ -4,7 +4,7 @@ from typing import Any
 
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.node import Node
-from fairvolt.control.orders.namesakes import slot_of
+from fairvolt.control.orders.namesakes import slot_of_order
 from fairvolt.control.orders.order import member_named
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.signer import author_of, described_byline, is_authorized
@@ -41,6 +41,6 @@ def home_zone(node: Node, device: int) -> int | None:
 def with_bylines(status: dict[str, Any], node: Node, device: int) -> dict[str, Any]:
     held = node.facts.binding(device)
     for described, order in zip(status.get("orders", ()), node.orders.listed(device), strict=False):
-        if fact := held.get(slot_of(order.fact())):
+        if fact := held.get(slot_of_order(order)):
             described |= described_byline(fact)
     return status

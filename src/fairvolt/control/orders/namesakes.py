@@ -6,7 +6,7 @@ journal/decisions/namesakes.md
 import math
 
 from fairvolt.control.facts.fact import Fact, FactKind, Key
-from fairvolt.control.orders.order import OrderKind, order_in
+from fairvolt.control.orders.order import Order, OrderKind, order_in
 from fairvolt.units import TICKS_PER_S
 
 _ORDER = FactKind.ORDER.value
@@ -24,8 +24,15 @@ def slot_of(fact: Fact) -> Key:
     return (_ORDER, fact.key[1] + most_s) if (most_s := _most_s(fact)) else fact.key
 
 
+def slot_of_order(order: Order) -> Key:
+    """That of its signed fact."""
+    return _ORDER, order.fact().key[1] + _most_s_of(order)
+
+
 def _most_s(fact: Fact) -> int:
+    return _most_s_of(order) if fact.kind == _ORDER and (order := order_in(fact)) else 0
+
+
+def _most_s_of(order: Order) -> int:
     """An order that is dated ahead lasts only so long, although its end is later. 0 if nothing can cut it short so."""
-    if fact.kind != _ORDER or not (order := order_in(fact)) or order.ended or order.kind == OrderKind.LIMIT:
-        return 0
-    return math.ceil(order.length_ticks / TICKS_PER_S)
+    return 0 if order.ended or order.kind == OrderKind.LIMIT else math.ceil(order.length_ticks / TICKS_PER_S)
