@@ -58,7 +58,7 @@ class Drill(ExitStack):
         self._path, self._dice, self._numbers = path, random.Random(seed), itertools.count(1)
         self._history = self.enter_context((path / "history.jsonl").open("w", buffering=1))
         self._start, self._processes, self._masters = self.enter_context(started()), {}, []
-        self._is_over, self._pool = threading.Event(), self.enter_context(ThreadPoolExecutor(8))
+        self._is_over, self._pool = threading.Event(), self.enter_context(ThreadPoolExecutor(8 + HOSTS))
         self._persons, self._polls_s = [], (2, 40)
         self.callback(self._is_over.set)
 
@@ -76,7 +76,8 @@ class Drill(ExitStack):
             time.sleep(dice.choice([3, 18, 22]))
         time.sleep(CALM_S)
         self._is_over.set()
-        watching.result()
+        for each in watching:
+            each.result()
 
     def _set_up(self):
         path = self._path
@@ -100,7 +101,7 @@ class Drill(ExitStack):
         connect = self.enter_context(masters())
         self._masters = [*map(connect, ports)]
         self._await_all()
-        return self._pool.submit(self._watch)
+        return [self._pool.submit(self._watch, address) for address in self._folder.addresses().hosts]
 
     def _launch(self, name):
         self._processes[name] = self._start(self._path / f"{name}.log", *self._commands[name])
@@ -184,10 +185,12 @@ class Drill(ExitStack):
         for name in names:
             self._note("fault", began=began_s, device=name, how=how)
 
-    def _watch(self):
+    def _watch(self, address):
+        """Each host by itself, so that a frozen one does not put off the looks at the others."""
         client, roofs = Client(self._folder), {*itertools.compress(NAMES, NOON.devices.kind == SOLAR)}
         while not self._is_over.wait(0.5):
-            began_s, states = time.time(), client.all_statuses(0)
+            began_s = time.time()
+            states = {state["device"]: state for state in client._statuses_on(address).get("devices", ())}
             seen = {
                 name: (
                     next((each["share"] for each in state.get("orders", ()) if each.get("binds")), None),

@@ -180,12 +180,12 @@ def test_a_limit_and_a_pause_move_a_street_of_agents_while_the_gateway_is_killed
             return all(abs(der.w / 1000 - each) < 0.05 for der, each in zip(boxes.ders, kw, strict=False))
 
         until(lambda: master.analog(MEASURED) == (4, ONLINE) and all(der.var < -100 for der in boxes.ders))
-        assert master.limit(40) == "SUCCESS"
+        assert master.limit(40) == "DOWNSTREAM_FAIL"
         until(lambda: logged(log, "order"))
         assert logged(log, "order")[0]["cannot_limit"] == [NAMES[2]]
         gateway = restarted()
         until(lambda: give(2, 2, 4) and master.analog(LIMIT)[0] == 6000)
-        assert master.limit(40) == master.switch("LATCH_ON") == "SUCCESS"
+        assert (master.limit(40), master.switch("LATCH_ON")) == ("DOWNSTREAM_FAIL", "SUCCESS")
         gateway = restarted()
         until(lambda: master.points["Binary", 1] == (True, ONLINE) and not boxes.servers[0].get(704, "VarSetEna"))
         assert master.switch("LATCH_ON") == "SUCCESS"

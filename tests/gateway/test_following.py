@@ -275,6 +275,31 @@ def test_a_control_that_was_ordered_ahead_has_started_only_if_pv_systems_follow_
     assert gateway.told("later") == [RECEIVED] + [STARTED] * can_follow and len(world.given) == 1
 
 
+def test_a_control_has_started_once_the_last_pv_system_follows_it(world):
+    world.add("now", 0.4, 0, 600)
+    gateway, world.can_follow = Gateway(world, "first"), False
+    world.run(100)
+    assert gateway.told("now") == [RECEIVED]
+    world.can_follow = True
+    world.run(5)
+    assert gateway.told("now") == [RECEIVED, STARTED] and len(world.given) == 1
+
+
+@pytest.mark.parametrize("ahead_s", [4, 20, 50])
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_a_running_gateway_lifts_no_limit_that_the_figures_do_not_show(world, is_renewed, ahead_s):
+    world.add("long", 0.9, 0, 600, primacy=2)
+    world.run(5)
+    if is_renewed:
+        world.limit(PERSON, "first", 0, for_s=115)
+    else:
+        world.add("short", 0, 0, 115)
+    Gateway(world, "first")
+    world.run(115 - ahead_s)
+    world.limit(PERSON, "emergency", 0, for_s=300)
+    assert shares_over(world, 295) == [0] and shares_over(world, 20) == [0, 0.9]
+
+
 def test_the_orders_of_0_4_0_are_its_own_only_if_its_key_has_signed_them(world):
     world.limit("first", "sep-0123abcd-89abcdef", 0.3, for_s=600)
     world.limit(PERSON, "sep-0123abcd", 0.7, standing=True)

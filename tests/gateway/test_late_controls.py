@@ -37,7 +37,7 @@ class Street(Machines):
     def __init__(self, path):
         super().__init__(path, boxes=[BOXES])
         self.held, self.silent, self.answer = {box: set() for box in self.all}, set(), self._answer
-        self.cannot_limit = set()
+        self.marks = {}  # the boxes that say each of a limit
         self.starting = set()  # their controllers do not run yet
         self.desk = Desk(self.folder, personal_key(self.folder.path))
 
@@ -68,7 +68,7 @@ class Street(Machines):
             "in_force": [f"{e.id:08x}" for e in orders if not e.ended],
         }
         state |= {"running": True, "saved": True, "in_zone": True, "may_hold_curve": False}
-        state["cannot_limit"] = box in self.cannot_limit
+        state |= {"cannot_limit": False} | {mark: box in boxes for mark, boxes in self.marks.items()}
         said = {"status": "heard", "clock_s": time.time(), "signed": [*self.held[box]], "devices": [state]}
         if box in self.starting:
             said |= {"signed": [], "devices": [state | {"running": False, "in_force": []}]}
@@ -117,11 +117,25 @@ def test_it_tells_why_a_zone_takes_no_orders_until_it_does_again(street, monkeyp
     until(lambda: street.desk.check([ZONE], []) or not street.desk.troubles)
 
 
-def test_a_limit_that_no_pv_system_can_follow_is_not_confirmed(street):
-    street.cannot_limit = {*street.all}
-    assert street.control(limit(0.3)) == Outcome.NOT_EVERYWHERE
-    street.cannot_limit.pop()
-    assert street.control(limit(0.4)) == Outcome.ACKNOWLEDGED
+@pytest.mark.parametrize(
+    ("marks", "count", "outcome", "code"),
+    [
+        (["cannot_limit"], BOXES, Outcome.NOT_EVERYWHERE, 3),
+        (["cannot_limit"], 1, Outcome.NOT_EVERYWHERE, 3),
+        (["cannot_limit", "only_watches"], BOXES, Outcome.NOT_EVERYWHERE, 0),
+        (["cannot_limit", "only_watches"], BOXES - 1, Outcome.ACKNOWLEDGED, 0),
+        (["not_stored"], 1, Outcome.NOT_EVERYWHERE, 3),
+        (["held_lower"], 1, Outcome.ACKNOWLEDGED, 0),
+    ],
+)
+def test_a_limit_is_confirmed_only_if_it_binds_every_engaged_pv_system_and_the_log_names_the_others(
+    street, monkeypatch, marks, count, outcome, code
+):
+    street.marks, lines = dict.fromkeys(marks, street.all[:count]), []
+    monkeypatch.setattr(desk, "log", lambda _, **fields: lines.append(fields))
+    assert street.control(limit(0.3)) == outcome
+    assert [len(each[marks[0]]) for each in lines] == [count]
+    assert street.do("limit", "40%", "--zone", ZONE) == code
 
 
 def test_it_counts_the_boxes_that_are_installed_by_now(street):

@@ -117,6 +117,16 @@ def test_another_program_s_list_that_hangs_holds_up_no_control(utility, poll, mo
     has_polled.set()
 
 
+@pytest.mark.parametrize("word", ["other", "empty"], ids=["of controls", "of programs"])
+def test_lists_that_hang_are_waited_for_together(utility, poll, monkeypatch, word):
+    monkeypatch.setattr("rigs.processes.utility_server.PROGRAMS", ("export", "other", "another"))
+    monkeypatch.setattr(server, "_OTHERS_LIST_S", HOUR_S)
+    utility.program_lists, both = ["/derp", "/empty", "/empty"], threading.Barrier(2, timeout=10)
+    utility.after_page = lambda path: word in path and both.wait()
+    utility.add(1, percent(0.5), 0, HOUR_S)
+    assert shares(poll()) == shares(poll()) == [0.5] and not both.broken
+
+
 def test_what_is_not_found_stays_as_it_was_and_only_a_default_that_stays_away_has_gone(utility, poll, clock):
     utility.add(1, percent(0.5), 0, HOUR_S)
     utility.default = percent(0.2)

@@ -131,7 +131,9 @@ class Judge:
         if status == STARTED:
             self._expect("a control has started only in its time", control["start"] - 2 < at < control["end"] + 2, line)
             near = [each for each in self._of["roofs"] if each["began"] < at + EDGE_S and at - EDGE_S < each["t"]]
-            if shares := [share for each in near for share, _ in each["seen"].values()]:
+            # A look was taken at some moment of its span, and the date is in whole seconds.
+            if any(each["seen"] and at + 1 <= each["began"] and each["t"] < at + EDGE_S for each in near):
+                shares = [share for each in near for share, _ in each["seen"].values()]
                 is_kept = any(share is not None and share <= min(control["shares"].values()) for share in shares)
                 is_rivalled = len(control["shares"]) > 1 and any(share is not None for share in shares)
                 self._expect("a control has started only if it is in force", is_kept or is_rivalled, line)

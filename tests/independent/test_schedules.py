@@ -29,6 +29,16 @@ def test_a_true_history_passes():
     assert (judge.untrue, len(judge.checked)) == ([], 7)
 
 
+def test_a_slow_look_that_may_have_come_before_a_start_neither_refutes_nor_excuses_it():
+    def claims(*looks):
+        lines = [each for each in history() if each["kind"] != "roofs" or not 5 < each["t"] < 16]
+        lines += [{"kind": "roofs", "began": began, "t": t, "seen": {"roof": (None, False)}} for began, t in looks]
+        return [claim for claim, _ in Judge(lines).untrue]
+
+    assert claims((9.9, 15)) == []
+    assert claims((9.9, 15), (13, 13.1)) == ["a control has started only if it is in force"]
+
+
 @pytest.mark.parametrize(
     ("doctored", "claim"),
     [

@@ -20,6 +20,7 @@ from fairvolt.logs import log
 from fairvolt.operator.client import PAUSE_S, Client
 from fairvolt.operator.giving import SUPERSEDED, Giving
 from fairvolt.operator.log import Json
+from fairvolt.operator.order_commands import leaves_some_out
 from fairvolt.operator.order_list import view_zones
 from fairvolt.operator.ordering import give_all_by_hand
 from fairvolt.operator.signing import signer_for
@@ -36,7 +37,7 @@ _TIMEOUT_S, _MESH_TIMEOUT_S = 10.0, 120.0  # through one box, a zone of 300 take
 
 class Outcome(StrEnum):
     ACKNOWLEDGED = "acknowledged"
-    NOT_EVERYWHERE = "acknowledged, but not followed"  # by some that never get it, or by any PV system
+    NOT_EVERYWHERE = "acknowledged, but not followed"  # by some device, for as long as it says
     UNCONFIRMED = "unconfirmed"  # it may be in force all the same
     OVERTAKEN = "overtaken"  # the zone has changed since it was planned, so it was not given
     REFUSED = "refused"
@@ -351,7 +352,7 @@ def _outcome_of(giving: _Timely) -> tuple[Outcome, Json]:
     )
     if answer["status"] == "acknowledged":
         detail |= {key: answer[key] for key in _NAMED if answer.get(key)}
-        is_idle = "unreached" in detail or ("cannot_limit" in detail and not giving.is_followed)
+        is_idle = leaves_some_out(answer) or ("cannot_limit" in detail and not giving.is_followed)
         return Outcome.NOT_EVERYWHERE if is_idle else Outcome.ACKNOWLEDGED, detail
     if answer["status"] == "refused":
         return Outcome.OVERTAKEN if giving.is_overtaken else Outcome.REFUSED, detail | {"problem": answer["reason"]}

@@ -106,11 +106,11 @@ def order(args: argparse.Namespace, kind: str, period: "Period | None" = None, *
         for name, answer in _that_matter(givings, give_all_by_hand(client, givings, args.timeout), args.all_zones):
             lines = [json.dumps({"zone": name, **answer})] if args.json else answer_lines(name, fields, answer, again)
             print("\n  ".join(map(harmless, lines)), flush=True)
-            code = max(code, EXIT_CODES.get(answer["status"], EXIT_CODES["retry"] * _leaves_some_out(answer)))
+            code = max(code, EXIT_CODES.get(answer["status"], EXIT_CODES["retry"] * leaves_some_out(answer)))
     return code_of_whole(client.why_outdated, code)
 
 
-def _leaves_some_out(answer: Json) -> bool:
+def leaves_some_out(answer: Json) -> bool:
     """Whether an acknowledged order does not bind some device for as long as it says."""
     free = {*answer.get("cannot_limit", ())}.difference(answer.get("only_watch", ()))  # nobody expects it of those
     return bool(free or answer.get("unreached") or answer.get("not_stored"))

@@ -137,7 +137,8 @@ class Gateway:
             self._fetched = Schedule(world.programs(), world.now_s, world.lead_s)
         if self.schedule.programs and not self._is_busy:
             quality = Quality.UNREAD if world.now_s <= world.dark_until_s else Quality.GOOD
-            if self._steering.is_due(SimpleNamespace(quality=quality, figures={"limit": world.share})):
+            figures = {"limit": world.share if world.can_follow else 1}
+            if self._steering.is_due(SimpleNamespace(quality=quality, figures=figures)):
                 self._is_busy = True
                 self._steering.take_turn()
                 self._is_busy = False

@@ -32,6 +32,11 @@ class Need(NamedTuple):
     name: str
     held: Held | None = None
 
+    def is_late(self, now_s: float) -> bool:
+        """Whether its order has yet to begin, and will so long after its controls that a person may come between."""
+        begins_s = (self.held or self).begins_s
+        return self.piece is not None and begins_s > max(now_s, self.piece.since_s + _TIE_S)
+
     def overlaps(self, order: Held) -> bool:
         if self.piece is None or order.is_standing:
             return self.piece is None and order.is_standing

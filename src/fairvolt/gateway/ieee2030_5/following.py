@@ -38,6 +38,7 @@ class Turn(NamedTuple):
     is_pressing: bool  # its one order takes effect soon, so it is good only while the zone holds the same limits
     is_in_doubt: bool  # a newer schedule may change its mind
     good_for_s: float  # until a limit begins or ends
+    late_in_s: float = math.inf  # until an order begins whose controls began earlier, and lifts what came between
 
 
 class Follower:
@@ -104,7 +105,12 @@ class Follower:
             self._seen_s[_key(each)] >= schedule.asked_s for each in disputed if barred or not each.is_ended
         )
         good_for_s = min((at_s - now_s for at_s in edges if at_s > now_s), default=math.inf)
-        return Turn(agreement, orders, is_pressing, is_in_doubt, good_for_s)
+        late_in_s = min((need.begins_s - now_s for need in needs if need.is_late(now_s)), default=math.inf)
+        return Turn(agreement, orders, is_pressing, is_in_doubt, good_for_s, late_in_s)
+
+    def ask_again(self) -> None:
+        """Whether devices follow the limit in force, if some did not."""
+        self._waiting |= self._unfollowed
 
     def note(self, order: Json, is_acknowledged: bool, is_followed: bool, schedule: Schedule) -> None:
         """What has become of one of a turn's orders."""

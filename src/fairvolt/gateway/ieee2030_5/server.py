@@ -3,6 +3,8 @@
 import asyncio
 import hashlib
 import time
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 from http import HTTPStatus
 from typing import Any
 
@@ -32,7 +34,8 @@ _UNITS = {"kw": 38, "kvar": 63}  # watts and vars
 _ROLE_DER, _KIND_POWER, _INSTANTANEOUS, _RECEIVED_FROM_CUSTOMER = b"\x00\x49", 37, 12, 19
 _QUALITY_FLAGS = {Quality.GOOD: b"\x00\x01", Quality.PARTIAL: b"\x00\x10"}  # valid, and questionable
 _GONE_AFTER_S = 5.0  # for which a default must be missing in every poll
-_OTHERS_LIST_S = 5.0  # for which it waits for the controls of a program that it does not follow
+_OTHERS_LIST_S = 5.0  # for which it waits for all the lists of one kind that have nothing which it follows
+_READS_AT_ONCE = 4
 RETRY_S = 10.0
 
 
@@ -73,26 +76,27 @@ class Server:
 
     async def schedule(self) -> Schedule:
         """A control that is left out counts as cancelled. So for what is not found, the last that was read stands."""
-        asked_s, unfound = time.monotonic(), list[str]()
+        asked_s = time.monotonic()
         found, is_whole = await self._assigned()
         names = {name for program in found.values() for name in _names_of(program)}
         missing = [each.name for each in self._settings.program if each.name.casefold() not in names]
         self._warn("programs_missing", missing, on_server=sorted(names))
-        programs = list[Program]()
+        programs, others = list[Program](), {key: each for key, each in found.items() if not self._tables_of(each)}
+        unread = await _read_together(
+            {key: partial(self._read_controls, key, each.dercontrol_list_link) for key, each in others.items()}
+        )
         for key, program in found.items():
-            tables = [each for each in self._settings.program if each.name.casefold() in _names_of(program)]
-            if tables:
+            if tables := self._tables_of(program):
                 await self._read_default(key, program.default_dercontrol_link)
-            try:
-                await self._read_controls(key, program.dercontrol_list_link, None if tables else _OTHERS_LIST_S)
-            except Exception as error:  # whatever is wrong with another program must hold up none that it follows
-                if tables and not isinstance(error, NotFound):
-                    raise
-                unfound.append(program.description or key.hex())
-                is_whole &= not tables
+                try:
+                    await self._read_controls(key, program.dercontrol_list_link)
+                except NotFound as error:
+                    unread[key], is_whole = error, False
             self._controls |= {control.m_rid.value.hex(): control for control in self._lists.get(key, ())}
             programs += [self._program(key, program, table) for table in (*tables,) or (None,)]
-        self._warn("controls_not_found", unfound)
+        self._warn(
+            "controls_not_found", [each.description or key.hex() for key, each in found.items() if key in unread]
+        )
         for kept in (self._lists, self._defaults, self._missed_s):
             for key in kept.keys() - found.keys():
                 del kept[key]
@@ -147,21 +151,26 @@ class Server:
         _, devices = await resources.listed(capability.end_device_list_link, sep.EndDeviceList, "end_device")
         if not (device := next((each for each in devices if (each.l_fdi or b"").hex() == self.lfdi), None)):
             raise InputError(f"it lists no end device with the LFDI {self.lfdi}: have the utility register that")
-        lists, rates_s, unfound = dict[bytes, list[Any]](), [capability.poll_rate], dict[bytes, Exception]()
+        lists, rates_s = dict[bytes, list[Any]](), [capability.poll_rate]
         link = device.function_set_assignments_list_link
-        for each in (await resources.listed(link, sep.FunctionSetAssignmentsList, "function_set_assignments"))[1]:
-            try:
-                pages, lists[each.m_rid.value] = await resources.listed(
-                    each.derprogram_list_link, sep.DerprogramList, "derprogram"
-                )
-                rates_s += [page.poll_rate for page in pages]
-            except Exception as error:  # it may have none of ours
-                unfound[each.m_rid.value] = error
+        _, listed = await resources.listed(link, sep.FunctionSetAssignmentsList, "function_set_assignments")
+
+        async def read(key: bytes, link: Any) -> None:
+            pages, lists[key] = await resources.listed(link, sep.DerprogramList, "derprogram")
+            rates_s.extend(page.poll_rate for page in pages)
+
+        def has_all() -> bool:
+            names = {name for programs in lists.values() for program in programs for name in _names_of(program)}
+            return all(each.name.casefold() in names for each in self._settings.program)
+
+        reads = {each.m_rid.value: partial(read, each.m_rid.value, each.derprogram_list_link) for each in listed}
+        ours = [key for key in reads if any(map(self._tables_of, self._assignments.get(key, ())))]
+        unfound = await _read_together({key: reads.pop(key) for key in ours}, is_patient=True)
+        unfound |= await _read_together(reads, is_patient=not has_all())
         if unfound and not lists:
             raise unfound.popitem()[1]
         self._warn("programs_not_found", [key.hex() for key in unfound])
-        names = {name for programs in lists.values() for program in programs for name in _names_of(program)}
-        is_whole = not unfound or all(each.name.casefold() in names for each in self._settings.program)
+        is_whole = not unfound or has_all()
         if not is_whole:  # the list that is missing may be the one that asks for frequent polls
             rates_s += [self.poll_s or RETRY_S, RETRY_S]
         self.poll_s, self._assignments = min(rates_s), {key: self._assignments.get(key, []) for key in unfound} | lists
@@ -175,9 +184,8 @@ class Server:
         if not least_s <= self._lead_s <= most_s:
             self._lead_s = (least_s + most_s) / 2
 
-    async def _read_controls(self, key: bytes, link: Any, wait_s: float | None) -> None:
-        async with asyncio.timeout(wait_s):
-            _, self._lists[key] = await self._resources.listed(link, sep.DercontrolList, "dercontrol")
+    async def _read_controls(self, key: bytes, link: Any) -> None:
+        _, self._lists[key] = await self._resources.listed(link, sep.DercontrolList, "dercontrol")
 
     async def _read_default(self, key: bytes, link: Any) -> None:
         try:
@@ -186,6 +194,9 @@ class Server:
         except NotFound:
             if time.monotonic() > self._missed_s.setdefault(key, time.monotonic()) + _GONE_AFTER_S:
                 self._defaults[key] = None
+
+    def _tables_of(self, program: Any) -> list[ProgramSettings]:
+        return [each for each in self._settings.program if each.name.casefold() in _names_of(program)]
 
     def _program(self, key: bytes, program: Any, table: ProgramSettings | None) -> Program:
         controls = tuple(_control(each, table) for each in self._lists.get(key, ()))
@@ -226,6 +237,24 @@ class Server:
                 uom=sep.UomType(value=_UNITS[name]),
             ),
         )
+
+
+async def _read_together(
+    reads: Mapping[bytes, Callable[[], Awaitable[None]]], is_patient: bool = False
+) -> dict[bytes, Exception]:
+    """Why any has failed. Whatever is wrong with one list must hold up no other."""
+    deadline_s = None if is_patient else asyncio.get_running_loop().time() + _OTHERS_LIST_S
+    turns, errors = asyncio.Semaphore(_READS_AT_ONCE), dict[bytes, Exception]()
+
+    async def attempt(key: bytes) -> None:
+        try:
+            async with asyncio.timeout_at(deadline_s), turns:
+                await reads[key]()
+        except Exception as error:
+            errors[key] = error
+
+    await asyncio.gather(*map(attempt, reads))
+    return {key: errors[key] for key in reads if key in errors}
 
 
 def _names_of(program: Any) -> set[str]:

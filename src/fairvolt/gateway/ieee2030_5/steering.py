@@ -35,6 +35,8 @@ class Steering:
             is_telling = reading.quality == Quality.GOOD or _has_only_the_limit_changed(self._reading, reading)
             seen = self._seen = seen if is_telling else self._seen
             self._reading = reading
+        if self._grounds and seen != self._grounds[-1]:
+            self._follower.ask_again()
         wanted = schedule.wanted(self._zone, time.time() + schedule.lead_s)
         grounds = wanted, schedule.is_whole, round(schedule.lead_s), seen
         if grounds != self._grounds or self._doubted not in (None, schedule):
@@ -79,7 +81,9 @@ class Steering:
         if turn.orders:
             return _BATCH_S * (self._in_a_row > _MOST_IN_A_ROW)
         is_waiting = listing.why_partial and not self._desk.is_through_a_box  # where a look costs no airtime
-        return min(turn.good_for_s - (time.time() - listing.now_s), _BATCH_S if is_waiting else _LOOK_AGAIN_S)
+        # The figures do not show a limit that is renewed, or equals the one in force, and a late order would end it.
+        good_for_s = min(turn.good_for_s, max(turn.late_in_s - SOON_S, self._retry_s))
+        return min(good_for_s - (time.time() - listing.now_s), _BATCH_S if is_waiting else _LOOK_AGAIN_S)
 
 
 def _has_only_the_limit_changed(before: Reading, after: Reading) -> bool:
