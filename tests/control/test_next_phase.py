@@ -2,10 +2,9 @@
 
 from dataclasses import replace
 
-import known_faults
 import numpy as np
 import pytest
-from known_faults import still_broken
+from known_faults import assert_all_kept, assert_kept, still_broken
 from rigs.runs.zone_runs import play, voltages_pu
 
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
@@ -31,8 +30,9 @@ calcvoltagebases
 """
 SHOP = ["shop.1", "shop.2", "shop.3"]
 SHOP_ROOF, MILL_ROOFS = ["pvsystem.shop"], ["pvsystem.a", "pvsystem.b", "pvsystem.c"]
-MORE_TIME_OUT = "more time out of band"
 UNHEARD_ROOF = "a battery assumes the worst sun on a roof that it cannot hear"
+OUT_LONGER = "more time out of band"
+ADDS_TIME_OUT = still_broken("help for a hopeless bus puts the next phase just out of band")
 NEAR_THE_EDGE_KW, FAR_INSIDE_KW, INSIDE_KW, FAR_UNDER_KW, LOWEST_KW = 104, 5, 60, 160, 230
 
 
@@ -59,38 +59,32 @@ def giving(share):
     return Giving
 
 
-def but_for_time_out(summary):
-    """Here promise 2 asks for help that puts the next phase just out of band. One test pins what that adds."""
-    harm = summary["promises"]["harm"]
-    others = {rule: count for rule, count in harm["counts"].items() if rule != MORE_TIME_OUT}
-    kept = harm["kept"] or bool(harm["counts"] and not others and not harm["undecided"])
-    assert summary["out_of_band_bus_s"] <= 1.7 * summary["no_control"]["out_of_band_bus_s"] or others == harm["counts"]
-    return summary | {"promises": summary["promises"] | {"harm": harm | {"counts": others, "kept": kept}}}
-
-
-def assert_kept(summary, *known):
-    known_faults.assert_kept(but_for_time_out(summary), *known)
-
-
 def counts(run):
-    promises = but_for_time_out(run.summary)["promises"]
-    return {name: set(promise["counts"]) for name, promise in promises.items() if not promise["kept"]}
+    return {name: set(promise["counts"]) for name, promise in run.summary["promises"].items() if not promise["kept"]}
 
 
-@still_broken("a device at its limit for a hopeless bus puts the next phase just out of band")
-def test_its_help_adds_no_more_than_a_tenth_to_the_time_out_of_band(tmp_path):
-    known_faults.assert_kept(play(street(tmp_path, INSIDE_KW), 20, hosts=1).summary, f"harm: {MORE_TIME_OUT}", most=1)
+def out_longer(*case):
+    return pytest.param(*case, marks=ADDS_TIME_OUT)
+
+
+def assert_kept_or_out_longer(*summaries, known=()):
+    """Any time out of band beyond the promise's 10% is a known breach, and beyond 70% it is a plain failure."""
+    for summary in summaries:
+        if OUT_LONGER in summary["promises"]["harm"]["counts"]:
+            assert summary["out_of_band_bus_s"] <= 1.7 * summary["no_control"]["out_of_band_bus_s"]
+    assert_all_kept(summaries, f"harm: {OUT_LONGER}", *known)
 
 
 def test_at_its_limit_the_battery_does_harm(tmp_path):
     run = play(street(tmp_path, NEAR_THE_EDGE_KW), 20, rule=giving(1), hosts=1)
-    assert counts(run) == {"harm": {"pushed out of band"}}
+    assert counts(run) == {"harm": {"pushed out of band", OUT_LONGER}}
 
 
+@ADDS_TIME_OUT
 def test_so_it_gives_only_what_the_next_phase_can_bear(tmp_path):
     run = play(street(tmp_path, NEAR_THE_EDGE_KW), 20, hosts=1)
     assert 1 < run.p_kw[-1].max() < 10
-    assert_kept(run.summary)
+    assert_kept_or_out_longer(run.summary)
 
 
 @pytest.mark.parametrize(("shop_kw", "share"), [(NEAR_THE_EDGE_KW, 0.03), (FAR_INSIDE_KW, 0.6)])
@@ -99,19 +93,23 @@ def test_to_hold_back_for_a_customer_who_is_in_band_is_no_excuse(tmp_path, shop_
     assert counts(run) == {"voltage": {"not at limit"}}
 
 
-@pytest.mark.parametrize(("shop_kw", "share"), [(NEAR_THE_EDGE_KW, 0.2), (FAR_UNDER_KW, 0.1)])
-def test_nor_is_it_for_one_who_has_hardly_been_harmed(tmp_path, shop_kw, share):
+@pytest.mark.parametrize(
+    ("shop_kw", "share", "harm"), [(NEAR_THE_EDGE_KW, 0.2, {"harm": {OUT_LONGER}}), (FAR_UNDER_KW, 0.1, {})]
+)
+def test_nor_is_it_for_one_who_has_hardly_been_harmed(tmp_path, shop_kw, share, harm):
     run = play(street(tmp_path, shop_kw), 20, rule=giving(share), hosts=1)
-    assert counts(run) == {"voltage": {"not at limit"}}
+    assert counts(run) == {"voltage": {"not at limit"}} | harm
 
 
 @pytest.mark.parametrize(
-    ("shop_kw", "roof_phase"), [(FAR_UNDER_KW, None), (INSIDE_KW, 1)], ids=["out of band anyway", "a roof in the dark"]
+    ("shop_kw", "roof_phase"),
+    [(FAR_UNDER_KW, None), out_longer(INSIDE_KW, 1)],
+    ids=["out of band anyway", "a roof in the dark"],
 )
 def test_nor_where_its_limit_would_break_no_promise(tmp_path, shop_kw, roof_phase):
     world = street(tmp_path, shop_kw, roof_phase)
-    assert not counts(play(world, 12, rule=giving(1), hosts=1))
     assert counts(play(world, 12, rule=giving(0.3), hosts=1)) == {"voltage": {"not at limit"}}
+    assert_kept_or_out_longer(play(world, 12, rule=giving(1), hosts=1).summary)
 
 
 @pytest.mark.parametrize(("shop_kw", "roof_phase"), [(FAR_UNDER_KW, None), (INSIDE_KW / 2, 1)])
@@ -122,10 +120,10 @@ def test_there_it_goes_to_its_limit(tmp_path, shop_kw, roof_phase):
 
 
 @pytest.mark.parametrize(("sun", "to"), [(0.0, 1.0), (1.0, 0.0)])
-@pytest.mark.parametrize("shop_kw", [INSIDE_KW, NEAR_THE_EDGE_KW])
+@pytest.mark.parametrize("shop_kw", [out_longer(INSIDE_KW), NEAR_THE_EDGE_KW])
 def test_it_follows_the_sun_of_a_roof_on_its_own_phase(tmp_path, shop_kw, sun, to):
     world = replace(street(tmp_path, shop_kw, roof_phase=1), solar=sun)
-    assert_kept(play(world, 30, [{"at_s": 15.3, "kind": "solar", "to": to}], hosts=1).summary)
+    assert_kept_or_out_longer(play(world, 30, [{"at_s": 15.3, "kind": "solar", "to": to}], hosts=1).summary)
 
 
 def three_roofs_at_the_mill(tmp_path, shop_kw, roof_phase=None, sun=0.0):
@@ -138,26 +136,27 @@ def three_roofs_at_the_mill(tmp_path, shop_kw, roof_phase=None, sun=0.0):
     ("shop_kw", "roof_phase", "sun", "roofs"),
     [
         (NEAR_THE_EDGE_KW, 2, 1.0, SHOP_ROOF),
-        (NEAR_THE_EDGE_KW, 1, 1.0, SHOP_ROOF),
-        (INSIDE_KW, 1, 1.0, SHOP_ROOF),
-        (INSIDE_KW, 1, 1.0, MILL_ROOFS),
-        (NEAR_THE_EDGE_KW, 1, 0.0, MILL_ROOFS),
-        (INSIDE_KW, 1, 0.0, MILL_ROOFS),
+        out_longer(NEAR_THE_EDGE_KW, 1, 1.0, SHOP_ROOF),
+        out_longer(INSIDE_KW, 1, 1.0, SHOP_ROOF),
+        out_longer(INSIDE_KW, 1, 1.0, MILL_ROOFS),
+        out_longer(NEAR_THE_EDGE_KW, 1, 0.0, MILL_ROOFS),
+        out_longer(INSIDE_KW, 1, 0.0, MILL_ROOFS),
     ],
 )
 def test_it_takes_no_roofs_sun_for_anothers(tmp_path, shop_kw, roof_phase, sun, roofs):
     cloud = {"at_s": 12, "kind": "solar", "to": 1 - sun, "over_s": 10, "devices": roofs}
-    assert_kept(play(three_roofs_at_the_mill(tmp_path, shop_kw, roof_phase, sun), 40, [cloud], hosts=1).summary)
+    assert_kept_or_out_longer(
+        play(three_roofs_at_the_mill(tmp_path, shop_kw, roof_phase, sun), 40, [cloud], hosts=1).summary
+    )
 
 
-@pytest.mark.parametrize("sun", [1.0, pytest.param(0.5, marks=still_broken(UNHEARD_ROOF))])
+@pytest.mark.parametrize("sun", [out_longer(1.0), pytest.param(0.5, marks=still_broken(UNHEARD_ROOF))])
 def test_it_does_no_harm_beside_a_roof_with_more_panels_than_inverter(tmp_path, sun):
     script = SHOP_AND_MILL.replace("like=a", "phases=1 kv=7.2 kva=5 pmpp=4")
     script = script.replace("{roof}", "{roof} kva=10 pmpp=14")
-    assert_kept(
+    assert_kept_or_out_longer(
         play(replace(street(tmp_path, INSIDE_KW, 1, script), solar=sun), 40, hosts=1).summary,
-        "voltage: not at limit",
-        "fairness: unfair",
+        known=["voltage: not at limit", "fairness: unfair"],
     )
 
 
@@ -168,22 +167,31 @@ def test_it_goes_to_its_limit_beside_a_dark_roof_and_a_customer_far_under_the_ba
 
 
 @pytest.mark.parametrize(
-    ("shop_kw", "roof_phase", "sun", "safe_share"),
-    [(70, 3, 1.0, 0.15), (FAR_UNDER_KW, 3, 1.0, 0.1), (98, 3, 0.0, 0.15), (NEAR_THE_EDGE_KW, 1, 0.0, 0.05)],
+    ("shop_kw", "roof_phase", "sun", "safe_share", "by_the_roof"),
+    [
+        out_longer(70, 3, 1.0, 0.15, {}),
+        (FAR_UNDER_KW, 3, 1.0, 0.1, {}),
+        out_longer(98, 3, 0.0, 0.15, {"harm": {OUT_LONGER}}),
+        out_longer(NEAR_THE_EDGE_KW, 1, 0.0, 0.05, {"harm": {OUT_LONGER}}),
+    ],
 )
-def test_a_roof_that_pulls_too_is_no_excuse_for_giving_nothing(tmp_path, shop_kw, roof_phase, sun, safe_share):
+def test_a_roof_that_pulls_too_is_no_excuse_for_giving_nothing(
+    tmp_path, shop_kw, roof_phase, sun, safe_share, by_the_roof
+):
     """No link leads to a roof on another phase, but what its vars leave of promise 6's margin is safe in any sun."""
     world = three_roofs_at_the_mill(tmp_path, shop_kw, roof_phase, sun)
-    assert counts(play(world, 15, hosts=1, rule=giving(0))) == {"voltage": {"not at limit"}}
-    assert not counts(play(world, 15, hosts=1, rule=giving(safe_share)))
-    assert_kept(play(world, 15, hosts=1).summary)
+    assert counts(play(world, 15, hosts=1, rule=giving(0))) == {"voltage": {"not at limit"}} | by_the_roof
+    assert_kept_or_out_longer(
+        play(world, 15, hosts=1, rule=giving(safe_share)).summary, play(world, 15, hosts=1).summary
+    )
 
 
+@ADDS_TIME_OUT
 def test_two_that_hold_back_together_need_each_use_only_its_part_of_the_margin(tmp_path):
     script = SHOP_AND_MILL.replace("like=a", "phases=1 kv=7.2 kva=5 pmpp=4").replace("{roof}", "{roof} kva=8 pmpp=7.2")
     run = play(street(tmp_path, 113, 3, script), 13, hosts=1)
     assert 0 < run.q_kvar[-1, 3] < 0.44 * 8 / 2
-    assert_kept(run.summary)
+    assert_kept_or_out_longer(run.summary)
 
 
 def clouding_over(tmp_path, fault):
@@ -191,27 +199,30 @@ def clouding_over(tmp_path, fault):
     return play(three_roofs_at_the_mill(tmp_path, NEAR_THE_EDGE_KW, 1, 1.0), 40, events, hosts=1).summary
 
 
+@ADDS_TIME_OUT
 def test_in_a_silence_it_trusts_no_old_sun(tmp_path):
-    assert_kept(clouding_over(tmp_path, {"kind": "silence", "devices": ["storage.shop"]}))
+    assert_kept_or_out_longer(clouding_over(tmp_path, {"kind": "silence", "devices": ["storage.shop"]}))
 
 
 @still_broken(UNHEARD_ROOF)
 def test_it_gives_what_it_can_beside_a_roof_whose_controller_is_dead(tmp_path):
     summary = clouding_over(tmp_path, {"kind": "crash", "down_s": 60, "devices": SHOP_ROOF})
-    assert_kept(summary, "voltage: not at limit")
+    assert_kept_or_out_longer(summary, known=["voltage: not at limit"])
 
 
+@ADDS_TIME_OUT
 def test_it_gives_what_it_can_beside_a_derated_roof(tmp_path):
     cut = {"at_s": 12, "kind": "capacity", "scale": 0.2, "devices": SHOP_ROOF}
     run = play(three_roofs_at_the_mill(tmp_path, NEAR_THE_EDGE_KW, 1, 1.0), 30, [cut], hosts=1)
-    assert_kept(run.summary)
+    assert_kept_or_out_longer(run.summary)
 
 
 @pytest.mark.parametrize("shop_kw", [INSIDE_KW, 80])
+@ADDS_TIME_OUT
 def test_it_does_not_take_an_opted_out_roof_for_a_dark_one(tmp_path, shop_kw):
     world = three_roofs_at_the_mill(tmp_path, shop_kw, 1, 1.0)
     opt_out = {"at_s": 12, "kind": "order", "order": "opt_out", "zone": "A", "member": "pvsystem.shop"}
-    assert_kept(play(world, 40, [opt_out], hosts=1).summary)
+    assert_kept_or_out_longer(play(world, 40, [opt_out], hosts=1).summary)
 
 
 @still_broken(UNHEARD_ROOF)
@@ -231,24 +242,25 @@ def test_it_takes_no_customer_far_under_the_lowest(tmp_path):
     assert_kept(run.summary)
 
 
-@pytest.mark.parametrize(("to", "over_s"), [(0.75, 0), (0.6, 30)])
+@pytest.mark.parametrize(("to", "over_s"), [out_longer(0.75, 0), (0.6, 30)])
 def test_it_gives_more_as_the_load_falls(tmp_path, to, over_s):
     falling = {"at_s": 15, "kind": "load", "to": to, "over_s": over_s}
     run = play(street(tmp_path, NEAR_THE_EDGE_KW), 20 + over_s, [falling], hosts=1)
     assert run.p_kw[-1].max() > 10
-    assert_kept(run.summary)
+    assert_kept_or_out_longer(run.summary)
 
 
+@ADDS_TIME_OUT
 def test_it_holds_back_for_a_roof_beside_it_too(tmp_path):
     run = play(street(tmp_path, NEAR_THE_EDGE_KW, roof_phase=1), 20, hosts=1)
     assert run.q_kvar[-1].max() == pytest.approx(0.44 * 11, abs=0.1)
-    assert_kept(run.summary)
+    assert_kept_or_out_longer(run.summary)
 
 
 @still_broken("the battery counts on help from a roof of another zone, which is at rest")
 def test_it_holds_back_while_the_other_zones_rest(tmp_path):
     run = play(replace(street(tmp_path, INSIDE_KW, roof_phase=2), solar=1.0), 8, hosts=1)
-    assert_kept(run.summary, "harm: pushed out of band")
+    assert_kept_or_out_longer(run.summary, known=["harm: pushed out of band"])
 
 
 @still_broken("the battery counts on the vars of a roof of another zone, and cannot hear that they are gone")
@@ -263,21 +275,22 @@ def test_it_holds_back_further_once_the_next_phase_has_lost_its_roof(tmp_path, c
 def test_it_holds_back_further_while_that_roofs_controller_is_down(tmp_path):
     script = SHOP_AND_MILL.replace("like=a", "phases=1 kv=7.2 kva=5 pmpp=4")
     world = street(tmp_path, 113, 3, script.replace("{roof}", "{roof} kva=12 pmpp=10.8"))
-    assert not counts(play(world, 22, hosts=1))
+    assert counts(play(world, 22, hosts=1)) in ({}, {"harm": {OUT_LONGER}})
     run = play(world, 22, [{"at_s": 10, "kind": "crash", "down_s": 3, "devices": SHOP_ROOF}], hosts=1)
-    assert_kept(run.summary, "harm: pushed out of band")
+    assert_kept_or_out_longer(run.summary, known=["harm: pushed out of band"])
 
 
+@ADDS_TIME_OUT
 def test_it_holds_back_further_once_the_roof_beside_it_is_raised(tmp_path):
     script = SHOP_AND_MILL.replace("like=a", "phases=1 kv=7.2 kva=5 pmpp=4").replace("{roof}", "{roof} kva=8 pmpp=7.2")
     raising = {"at_s": 12, "kind": "capacity", "scale": 1.6, "devices": SHOP_ROOF}
-    assert_kept(play(street(tmp_path, 110, 1, script), 30, [raising], hosts=1).summary)
+    assert_kept_or_out_longer(play(street(tmp_path, 110, 1, script), 30, [raising], hosts=1).summary)
 
 
 @still_broken("it keeps 0.005 pu in hand, and a step of up to 0.01 pu is no shock")
 def test_a_small_step_of_load_does_no_harm_while_it_holds_back(tmp_path):
     run = play(street(tmp_path, 80), 15, [{"at_s": 12, "kind": "load", "to": 1.24, "buses": SHOP}], hosts=1)
-    assert_kept(run.summary, "harm: pushed out of band")
+    assert_kept_or_out_longer(run.summary, known=["harm: pushed out of band"])
 
 
 def test_where_the_next_phase_has_room_it_goes_to_its_limit(tmp_path):
