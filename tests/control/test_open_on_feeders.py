@@ -128,6 +128,10 @@ def test_a_drawn_feeder_is_out_of_band_no_longer_than_with_no_control():
     assert_kept(summary, "harm: more time out of band", most=1)
 
 
-@still_broken("a silent roof takes the vars that its spill frees to be worth as much as its whole zone's")
 def test_a_silent_roof_behind_a_full_transformer_ends_its_spill_once_the_taps_have_made_room():
-    assert_kept(audited(draw_case(35000012, "feeders", "own").scenario, 165), SPILLED, most=2)
+    assert_kept(audited(draw_case(35000012, "feeders", "own").scenario, 165))
+
+
+@still_broken("in one draw of the radio in six, that roof still keeps its spill for too long")
+def test_it_does_so_with_another_draw_of_the_radio():
+    assert_kept(audited(replace(draw_case(35000012, "feeders", "own").scenario, seed=6), 165), SPILLED, most=1)

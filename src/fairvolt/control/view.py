@@ -41,6 +41,7 @@ class LaneView(Lane):
     freed_pu: F32  # what those do once a spill has made room for them,
     freed_from: F32  # the spill at which they begin to come back,
     freed_per_spill_pu: F32  # and how steeply
+    freed_own_share: F32  # of that effect, what the vars behind its own element have
     lent_pu: F32  # how much higher its bus would be without those that it has back for a while
     coming_pu: F32  # and how much higher the bars that are planned will leave it
     has_sections: Flag  # the next two hold

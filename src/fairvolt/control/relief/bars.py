@@ -14,7 +14,8 @@ ABSORBING, INJECTING, FEEDING, DRAWING = range(4)
 WIDEST = np.array([1, 1, 2 * RATIO_LIMIT, 2 * RATIO_LIMIT])
 VARS, KW = slice(ABSORBING, FEEDING), slice(FEEDING, None)
 _ALIKE = np.array([0.03, 0.03, 0.01, 0.01])  # bars that differ by no more are under a point of loading apart
-_EFFECTS = "lost_swing_pu", "lent_pu", "coming_pu", "freed_pu", "freed_per_spill_pu", "freed_from", "barred_vars"
+_OF_FREEING = "freed_pu", "freed_per_spill_pu", "freed_from", "freed_own_share"
+_EFFECTS = "lost_swing_pu", "lent_pu", "coming_pu", *_OF_FREEING, "barred_vars"
 
 
 class Barred(NamedTuple):

@@ -56,10 +56,12 @@ class Freeing(NamedTuple):
         first = np.maximum(self.first + self.span, _OWN_FROM)
         return self.vars * ((_spill(case) - first) / (1 - first).clip(_LEAST_SPAN)).clip(0, 1)
 
-    def effects(self, zone_vars_pu: Array) -> Array:
+    def effects(self, zone_vars_pu: Array, own_vars_pu: Array) -> Array:
         """As `LaneView` has them. An underrated swing rings, so all of its zone is taken to be behind full elements."""
         freed_pu = self.vars * zone_vars_pu / _CREDITED
-        return np.c_[freed_pu, freed_pu / self.span.clip(_LEAST_SPAN), self.first]
+        # Overstated too, since a hold with no margin rings: journal/bugs/an-outage-took-freed-vars.md.
+        own_share = (own_vars_pu / _CREDITED / zone_vars_pu.clip(1e-6)).clip(0, 1)
+        return np.c_[freed_pu, freed_pu / self.span.clip(_LEAST_SPAN), self.first, own_share]
 
 
 def _spill(case: Case) -> Array:

@@ -191,7 +191,8 @@ class Relief:
         # announced.
         coming = (withheld_vars(planned, ratio) - withheld).clip(0) * ~table.is_trunk[duties]
         lost_pu = np.c_[withheld > 0, lent, coming] * table.vars_pu[duties, None]
-        effects = np.c_[lost_pu, Freeing(*freeing).effects(table.own["swing_pu"][duties, 1]), bars[:, ABSORBING]]
+        by_freeing = Freeing(*freeing).effects(table.own["swing_pu"][duties, 1], table.vars_pu[duties])
+        effects = np.c_[lost_pu, by_freeing, bars[:, ABSORBING]]
         return Barred(table.rows[duties], bars.astype(np.float32), relieves, effects)
 
     def _hear(self, tick: int, mail: Sequence[tuple[int, Mail]]) -> None:

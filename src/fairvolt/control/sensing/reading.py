@@ -69,6 +69,7 @@ class Swing(LaneState):
     freed_pu: F32  # as in `LaneView`
     freed_from: F32
     freed_per_spill_pu: F32
+    freed_own_share: F32
 
     @inlined
     def take(self, other: "Swing") -> None:
@@ -77,7 +78,7 @@ class Swing(LaneState):
         self.knee, self.beyond_knee = other.knee, other.beyond_knee
         self.displaced, self.free_push = other.displaced, other.free_push
         self.freed_pu, self.freed_from = other.freed_pu, other.freed_from
-        self.freed_per_spill_pu = other.freed_per_spill_pu
+        self.freed_per_spill_pu, self.freed_own_share = other.freed_per_spill_pu, other.freed_own_share
 
     @inlined
     def follow_sun(self, curtail_in_full_sun: float, sun: float) -> None:
@@ -87,11 +88,8 @@ class Swing(LaneState):
     def take_bars(self, view: LaneView, least_share: float) -> None:
         """A full element moves the effect of the vars behind it from the headroom to a part of the spill."""
         self.absorb = fmax(self.absorb - view.lost_swing_pu, least_share * self.absorb)
-        self.freed_pu, self.freed_from, self.freed_per_spill_pu = (
-            view.freed_pu,
-            view.freed_from,
-            view.freed_per_spill_pu,
-        )
+        self.freed_pu, self.freed_from = view.freed_pu, view.freed_from
+        self.freed_per_spill_pu, self.freed_own_share = view.freed_per_spill_pu, view.freed_own_share
 
     @inlined
     def derate_spill(self, share: float) -> None:
