@@ -14,6 +14,7 @@ from rigs.runs import zone_runs
 
 import fairvolt
 from fairvolt.audit.check import check
+from fairvolt.audit.harm.futile_spills import FutileSpills
 from fairvolt.audit.results.table import lines
 from fairvolt.audit.stream.stretch import cut
 from fairvolt.scenario.events import with_events
@@ -141,6 +142,13 @@ def test_a_futile_spill_must_end_and_its_buses_are_then_held_upstream():
     ended = audit(scenario, ratio=with_box_at((1, -2), (70, -1)))
     assert (state(ended, "voltage"), state(ended, "harm")) == ("excused", "kept")
     assert ("held upstream", "regulator reg") in {(each["verdict"], each["held_by"]) for each in ended["verdicts"]}
+
+
+@pytest.mark.parametrize(("ratio", "rules"), [(-2, {"not at limit"}), (-1.5, set())])
+def test_only_as_deep_a_spill_that_does_better_takes_that_finding_back(monkeypatch, ratio, rules):
+    monkeypatch.setattr(FutileSpills, "_is_futile", lambda self, stretch, *_: stretch.first_tick < 700)
+    summary = audit(thin_fleet(20, 90, trunk=7.5), ratio=with_box_at((1, -2), (66, ratio), (75, -1)))
+    assert broken(summary, "voltage") == rules
 
 
 def test_a_spill_that_gains_enough_is_capacity():

@@ -28,7 +28,7 @@ def test_two_pv_systems_curtail_until_their_bus_is_in_band(error_pu):
 def test_fifty_boxes_on_epri_j1_do_no_harm_at_noon(shared):
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
     j1 = import_feeder(shared / "feeders/epri-j1/Master_withPV.dss", FleetOrder(620, 155)).scenario
-    world = with_boxes(replace(j1, solar=0.4, load=0.25, events=(), duration_s=90), 50)
+    world = with_boxes(replace(j1, solar=0.4, load=0.25, events=(), duration_s=105), 50)
     world = fitted(world, step_pu=0.00042, poll_s=1.0, dead_s=0.5, lag_s=2.2)
     summary = fairvolt.simulate(with_events(world, [{"at_s": 10, "kind": "solar", "to": 1}]), jobs=1).summary
     harm = summary["promises"]["harm"]

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
+from known_faults import assert_mended, still_broken
 from rigs.drills.ramp_trials import REAL_METERS, order, roof, street
 from rigs.runs.ordered_zones import Ordered
 from rigs.runs.zone_runs import play
@@ -42,13 +42,11 @@ def test_the_audit_finds_a_controller_that_strays_from_the_curve(monkeypatch, ti
     assert rule in {rule for rule, *_ in Ordered(weak_street(trip_pu=0), 3).breaches}
 
 
-@pytest.mark.parametrize(
-    "seed", [7710019, pytest.param(7710072, marks=still_broken("a weak zone does not try its spill"))]
-)
+@pytest.mark.parametrize("seed", [7710019, 7710072])
 def test_what_the_curve_would_curtail_is_neither_unfair_nor_futile(seed):
     pytest.importorskip("opendssdirect")
     wishes = Wishes(("own-curves", "capped-spill"), ("hours", "large-feeder"))
-    assert_kept(play(draw_case(seed, "as-built", wishes=wishes).scenario).summary, "voltage: not at limit")
+    assert not play(draw_case(seed, "as-built", wishes=wishes).scenario).broken
 
 
 def test_a_controller_has_room_for_any_curve():

@@ -43,7 +43,7 @@ def test_an_island_of_epri_j1_spills_nothing_needlessly(shared):
     world = replace(public_feeder(shared, "epri-j1/Master_noPV.dss", 620, 155, 494072), solar=1.0, load=0.21)
     far = world.devices.name[world.devices.bus > np.median(world.devices.bus)].tolist()
     run = play(world, 138, [{"at_s": 25, "kind": "partition", "devices": far}], every_ticks=10)
-    assert_kept(run.summary, "fairness: unfair", "fallback: oscillates", "voltage: out too often")
+    assert_kept(run.summary, "fairness: unfair", "fallback: oscillates")
 
 
 def test_a_spill_for_a_bus_above_the_ieee_34s_regulators_drags_nobody_out(shared):

@@ -12,6 +12,7 @@ from fairvolt.audit.voltage.futility import TRIAL_TICKS, behind_own_regulators, 
 from fairvolt.units import TICKS_PER_S
 
 _STANDS_TICKS = round(TRIAL_TICKS / SPILLED_SHARE)  # by then a zone can afford to try again with all of its sun
+_AS_DEEP = 0.95  # of the deepest spill that was found futile
 
 
 class FutileSpills:
@@ -37,7 +38,9 @@ class FutileSpills:
         futile = np.zeros(len(spilling), bool)
         for number in np.flatnonzero(spilling & (stands | tried)).tolist():
             futile[number] = self._is_futile(stretch, unaided, number)
-        self._stands_until[tried] = np.where(futile, tick + _STANDS_TICKS, -NEVER)[tried]
+        # If a smaller spill does better, that speaks for ending it, and takes no finding back.
+        decides = tried & (futile | (spilled_kw >= _AS_DEEP * self._most_kw))
+        self._stands_until[decides] = np.where(futile, tick + _STANDS_TICKS, -NEVER)[decides]
         self._overspent_kw_ticks += (spilled_kw * futile - SPILLED_SHARE * could_kw) * len(stretch)
         self._most_kw = np.maximum(self._most_kw, spilled_kw * futile)
         lapsed = self._stands_until < tick

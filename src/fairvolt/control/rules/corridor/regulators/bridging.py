@@ -14,7 +14,7 @@ from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LASTING_SPILL_PU
 from fairvolt.control.sensing.reading import HIGH
 from fairvolt.units import TICK_S, Array
 
-_BRIDGE_S = 45.0  # a regulator's usual delay, and the plan takes some seconds more to let go
+_BRIDGE_S = 60.0  # the trial that the promises ask for. The plan lets go well within the 30 s that they then leave
 _ASIDE_S = 180.0  # for the plan to let go, and then for a substation's tap changer
 _EARNED_SHARE = 0.025  # of all the time: half of the sun that trying again may cost
 _WORTH_A_TRY_S = 30.0
