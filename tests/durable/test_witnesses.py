@@ -165,3 +165,17 @@ def test_a_claim_that_came_to_nothing_does_not_block_a_majority():
     street.serving[0], street.disks[0], street.broken_links = first, disk, [{0, 4}, {0, 5}]
     assert street.ask(0, "capacity", scale=0.5)["in_force"]
     assert street.serving[0] is first
+
+
+def test_a_call_for_newcomers_does_not_show_that_a_start_has_its_record():
+    street, _ = street_and_old_disks(3, loss=0)
+    street.ask(1, "capacity", scale=0.5)
+    street.settle()
+    street.kill(2)
+    restart(street, 0)
+    starting, witness = (street.serving[device].node.registry for device in (0, 1))
+    street.run_until(lambda: witness.replicas.may_have_twin_for.get(0), 5)
+    for _ in range(30):
+        starting.call_neighbors()
+        street.step()
+        assert witness.replicas.may_have_twin_for.get(0) or starting.recovery.stage != Stage.CLAIMING

@@ -13,13 +13,16 @@ from rigs.processes.credentials import AUTHORITY, credential_of, keyring_of
 from rigs.processes.real_cluster import until
 
 from fairvolt.control.frames import Mail
+from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.registry.transport import Message, MessageType, Transport, speaks_for_another
 from fairvolt.host.api_gate import judge
-from fairvolt.host.api_messages import REQUESTS_PATH
+from fairvolt.host.api_messages import ORDERS_PATH, REQUESTS_PATH
 from fairvolt.keys import links, waking
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import Right
 from fairvolt.keys.revocations import MOST_EXCEPTIONS, Revocations
+from fairvolt.keys.scope import Scope
+from fairvolt.keys.signer import Signer
 from fairvolt.wire import broadcast, cast_keys
 from fairvolt.wire.addresses import LOOPBACK, grid_number, loopback_addresses
 from fairvolt.wire.broadcast import TO_ALL, Broadcaster, Cargo
@@ -300,3 +303,27 @@ def test_a_box_takes_no_letter_while_its_neighbors_have_later_revocations(street
     assert among(0, 1) - street.run(5) == {(1, Cargo.LETTER, 0)} and not street.keyrings[1].has_caught_up
     street.keyrings[1].take_revocations(AUTHORITY.signed(WITHOUT_2))
     assert street.run(1) == among(0, 1) and street.keyrings[1].has_caught_up
+
+
+@pytest.mark.parametrize(("answer_after_s", "code"), [(0.3, 401), (None, 200)])
+@pytest.mark.parametrize("has_just_started", [False, True])
+def test_a_persons_pause_waits_a_moment_for_the_peers_and_no_more(monkeypatch, has_just_started, answer_after_s, code):
+    keyring, ann = keyring_of(0), AUTHORITY.token("ann", Right.CHANGE, 1, Scope.of(["pause"]))
+    message = {"zone": 0, "signed": [Signer.of(ann).signed(Order(0, 1, OrderKind.PAUSE, 0, 1).fact()).encode().hex()]}
+    request = SimpleNamespace(
+        is_secure=True, body=b"{}", path=ORDERS_PATH, token=ann.text(), json_object=lambda: message
+    )
+    clock = SimpleNamespace(now_s=0.0)
+
+    def sleep(seconds):
+        clock.now_s += seconds
+        if answer_after_s and clock.now_s > 8 + answer_after_s:
+            keyring.take_revocations(AUTHORITY.signed(Revocations().without([ann.badge.holder])))
+
+    clock.time, clock.monotonic, clock.sleep = lambda: clock.now_s, lambda: clock.now_s, sleep
+    monkeypatch.setattr(waking, "time", clock)
+    (keyring.linked if has_just_started else keyring.waking.peers).update({1, 2})
+    keyring.waking.note_running()
+    clock.now_s = 8
+    assert judge(request, keyring, bearer=ann.badge).code == 503  # over a mesh, which cannot wait
+    assert [judge(request, keyring).code for _ in range(5)] == [code] * 5 and clock.now_s < 9.1

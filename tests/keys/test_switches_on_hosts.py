@@ -1,6 +1,7 @@
 """A host speaks only of the switches on its own maps, and its revocation takes back what it said."""
 
 import random
+from dataclasses import replace
 from itertools import count
 
 import numpy as np
@@ -20,8 +21,8 @@ from fairvolt.control.rules import find_rule
 from fairvolt.host.api_messages import SWITCHES_PATH
 from fairvolt.host.revocation_facts import RevocationFacts
 from fairvolt.host.switch_desk import answer_switch, parse_switch
-from fairvolt.keys.badge import Right
-from fairvolt.keys.revocations import Revocations
+from fairvolt.keys.badge import FIRST_PERSON, Right
+from fairvolt.keys.revocations import MOST_EXCEPTIONS, NAMES_KEPT, Revocations
 from fairvolt.keys.scope import Scope
 from fairvolt.keys.switch_signer import MachineSignatory, signed_state
 from fairvolt.operator.client import Client
@@ -251,3 +252,26 @@ def test_real_hosts_keep_what_a_drained_one_was_told_and_drop_what_a_stolen_one_
         fleet.ask("revoke", "host-2")
         until(lambda: all_hold("S1"))
         fleet.assert_sound()
+
+
+def full_after(revocations):
+    """Two lists: a rotation after the thief was replaced, and one with so many more revoked that it must drop that."""
+    reissued = revocations.with_reissued([THIEF])
+    rotated = replace(reissued.advanced(), least_of_machines=reissued.version, exceptions={NAMES_KEPT: 1})
+    return rotated, rotated.without(range(FIRST_PERSON, FIRST_PERSON + MOST_EXCEPTIONS))
+
+
+@pytest.mark.parametrize("loses_its_disk", [False, True])
+def test_a_lie_stays_void_when_a_full_list_no_longer_names_its_author(loses_its_disk):
+    cell = Cell()
+    assert cell.plant(word_of(THIEF, True, 9)) == {True}
+    assert cell.revoke() == {False}
+    for later in (lists := full_after(cell.keyrings[0].revocations)):
+        cell.keyrings[0].take_revocations(AUTHORITY.signed(later))
+        assert cell.run() == {False}
+    assert not lists[-1].is_revoked_since(THIEF, 1)
+    for host in (0, 1):
+        cell.keyrings[host] = keyring_of(host, revocations=lists[-1])
+        cell.start(host, () if loses_its_disk and host else cell.disks[host].values())
+        assert cell.run() == {False}
+    assert cell.tell(0, True, 10) and cell.run() == {True}

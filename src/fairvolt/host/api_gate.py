@@ -30,12 +30,12 @@ from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.lineage import lineage_in
 from fairvolt.keys.revocations import LAST_SERIAL, signed_list
 from fairvolt.keys.signer import author_of, is_authorized
+from fairvolt.keys.waking import wait_for
 from fairvolt.serving import HttpRequest
 
 _NO_TOKEN = "send the cluster's token as `Authorization: Bearer TOKEN`"
 _NOT_CAUGHT_UP = "since it started, too few of its peers have told it which tokens are revoked"
 _HAS_STOOD_STILL = "it has stood still, and too few of its peers have since told it which tokens are revoked"
-_WAKING_S = 1.0
 # These need no current revocations. The operator has signed keys and orders, and has put a handover into the
 # folder. A release is always safe.
 _NEVER_HELD_UP = KEYS_PATH, ORDERS_PATH, HANDOVER_PATH, RELEASE_PATH
@@ -57,7 +57,7 @@ def judge(
     """`zone_of` knows the devices of a host or a box. A `bearer` has signed the request, in place of a token."""
     if not (request.is_secure or is_local(request)):
         return Entry(None, HTTPStatus.FORBIDDEN, "use https, and change any token that you sent without it")
-    own, is_awake = keys.credential, keys.waking.is_sure
+    own, has_caught_up, is_awake = keys.credential, keys.has_caught_up, keys.waking.is_sure
     try:
         badge = bearer or bearer_of(
             request.token, own.trusted, own.name, keys.serials | {keys.revocations.least(own.number)}
@@ -83,15 +83,22 @@ def judge(
         return Entry(badge.name, HTTPStatus.FORBIDDEN, "the order is not signed under the present operator-key")
     if void := next(filter(keys.revocations.voids, authors), None):
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the key of {void.name} was revoked or rotated out")
-    # A machine commands before it has caught up, so a crew must be able to stop it.
+    # A machine commands before it has caught up, so a crew must be able to stop it. Its peers get only a moment.
     needs_revocations = any(author_of(order) and not is_pause(order) for order in orders)
+    if authors and not (needs_revocations or (has_caught_up and is_awake)) and (most_s := keys.waking.patience_s()):
+        if bearer:
+            return Entry(
+                badge.name, HTTPStatus.SERVICE_UNAVAILABLE, _HAS_STOOD_STILL if has_caught_up else _NOT_CAUGHT_UP
+            )
+        wait_for(lambda: keys.has_caught_up and keys.waking.is_sure, most_s)
+        return judge(request, keys, zone_of)
     briefs = request.path == SWITCHES_PATH and badge.serial == LAST_SERIAL  # no list can revoke operator-key
     if only_reads or briefs or (request.path in _NEVER_HELD_UP and not needs_revocations):
         return Entry(badge.name)
-    if not keys.has_caught_up:
+    if not has_caught_up:
         return Entry(badge.name, HTTPStatus.SERVICE_UNAVAILABLE, _NOT_CAUGHT_UP)
     if not is_awake:
-        if not bearer and keys.waking.wait(_WAKING_S):
+        if not bearer and wait_for(lambda: keys.waking.is_sure):
             return judge(request, keys, zone_of)
         return Entry(badge.name, HTTPStatus.SERVICE_UNAVAILABLE, _HAS_STOOD_STILL)
     return Entry(badge.name)

@@ -37,10 +37,11 @@ class RevocationFacts:
             self._signatory.revocations = revocations
             if self._switch_keeper:
                 self._switch_keeper.take_back()
-        if (own := self._keyring.credential).revocations.version and own.lists != self._given:
-            self._given = own.lists
+        own, fuller = self._keyring.credential, self._keyring.fuller_lists
+        if own.revocations.version and own.lists + fuller != self._given:
+            self._given = own.lists + fuller
             self._node.read_leaps()
-            for fact in (own.revocations, *map(_wrapped, own.rivals)):
+            for fact in (*map(_wrapped, fuller), own.revocations, *map(_wrapped, own.rivals)):
                 self._spread(fact)
 
     def _begin_with(self, speakers: Mapping[int, Speakers], store: HostStore) -> None:

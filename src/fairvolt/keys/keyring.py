@@ -4,15 +4,18 @@ import contextlib
 import secrets
 import ssl
 import threading
+from collections.abc import Iterable
+from dataclasses import replace
 from pathlib import Path
 
 from fairvolt.control.facts.fact import Fact
+from fairvolt.control.orders.signatures import is_signed
 from fairvolt.errors import InputError
 from fairvolt.keys.credential import Credential, credential_in
 from fairvolt.keys.credential_file import read_credential, write_credential
 from fairvolt.keys.first_start import FirstStart
 from fairvolt.keys.frame_key import FrameKey
-from fairvolt.keys.revocations import revocations_in
+from fairvolt.keys.revocations import Revocations, revocations_in
 from fairvolt.keys.tls import server_context
 from fairvolt.keys.waking import Waking
 from fairvolt.logs import log
@@ -27,6 +30,7 @@ class Keyring:
         """`source` is the file that has its text."""
         self.credential = self._first = credential
         self.revocations = revocations_in(*credential.lists)
+        self.fuller_lists: tuple[Fact, ...] = ()  # earlier ones, which name thieves that the latest had no room for
         self.serials = frozenset([credential.serial])  # the serial numbers that it has had since its start
         self.boot = secrets.randbits(32)  # tells its starts apart, for `store.acknowledgment`
         self.peers: set[int] = set()  # numbers that it knows to be in use
@@ -75,6 +79,8 @@ class Keyring:
                 self._adopt(merged)
                 if self._saver:
                     self._saver.offer(merged)
+            passed_over = (each for each in offered.lists if each not in merged.lists)
+            self.revocations = self._knowing(self.revocations, passed_over, merged.trusted)
 
     def take_revocations(self, signed: Fact) -> None:
         self.take(self.credential._replace(revocations=signed))
@@ -90,11 +96,25 @@ class Keyring:
         if credential.serial != self.credential.serial:
             self.serials |= {credential.serial}
             self.tls = server_context(credential)
-        self.revocations, self.credential = revocations_in(*credential.lists), credential
+        latest = replace(revocations_in(*credential.lists), dropped=self.revocations.dropped)
+        self.revocations = self._knowing(latest, self.credential.lists, self.credential.trusted)
+        self.credential = credential
         log("keys", serial=credential.serial, revocations=self.revocations.version)
         if self.revocations.voids(credential.link.badge):
             advice = f"its peers will not talk to it. If it was not stolen, see `fairvolt reissue {credential.name}`"
             log("credential_void", level="error", problem=f"its credential was revoked or rotated out, so {advice}")
+
+    def _knowing(self, latest: Revocations, earlier: Iterable[Fact], trusted: bytes) -> Revocations:
+        """What a thief has signed stays on disks. So it must stay void when a list drops that machine's name."""
+        for each in sorted(earlier, reverse=True):
+            thefts = revocations_in(each).thefts.items()
+            dropped = {
+                machine: serial for machine, serial in thefts if not latest.is_revoked_since(machine, serial - 1)
+            }
+            if dropped and is_signed(each, trusted):
+                latest = replace(latest, dropped={**latest.dropped, **dropped})
+                self.fuller_lists += (each,)
+        return latest
 
     def _save(self, path: Path, credential: Credential) -> None:
         write_whole(path, f"{credential.text()}\n".encode(), secret=True)

@@ -46,6 +46,7 @@ class Revocations:
     exceptions: Mapping[int, int] = field(default_factory=dict)
     reissues: Mapping[int, int] = field(default_factory=dict)  # their serial numbers, by `_as_reissued`
     reissues_since: int = 0  # the first version that would list one, if any. 0a5b6a60 listed none
+    dropped: Mapping[int, int] = field(default_factory=dict, compare=False)  # see `Keyring.fuller_lists`; in no fact
 
     @property
     def room(self) -> int:
@@ -78,7 +79,15 @@ class Revocations:
 
     def is_revoked_since(self, holder: int, serial: int) -> bool:
         """Whether the holder was revoked after that serial number, even if it was then reissued."""
-        return max(self.least(holder) * self.names(holder), self.last_reissue(holder)) > serial
+        listed = max(self.least(holder) * self.names(holder), self.last_reissue(holder))
+        return max(listed, self.dropped.get(holder, 0)) > serial
+
+    @property
+    def thefts(self) -> dict[int, int]:
+        """By machine that it names or has reissued, the serial number since which that machine's word counts."""
+        reissued = {each - _REISSUED: serial for each, serial in self.reissues.items() if each < _REISSUES_SINCE}
+        named = {each: serial for each, serial in self.exceptions.items() if each < NAMES_KEPT and self.names(each)}
+        return reissued | {each: max(serial, reissued.get(each, 0)) for each, serial in named.items()}
 
     def has_voided(self, badge: Badge) -> bool:
         """Whether it was revoked or rotated out. A rotation drops the names of people, so the two look alike."""

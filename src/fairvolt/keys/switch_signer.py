@@ -43,7 +43,7 @@ class MachineSignatory:
         sources = [] if word.grade == Grade.PERSON else [(badge.holder, badge.serial)]
         if word.teller:
             teller, serial = word.teller
-            named = [each for each in revocations.exceptions if each < NAMES_KEPT]
+            named = [each for each in (*revocations.exceptions, *revocations.dropped) if each < NAMES_KEPT]
             sources += [(each, serial) for each in (named if teller == ANY_MACHINE else [teller])]
         return None if any(revocations.is_revoked_since(*each) for each in sources) else badge.holder
 

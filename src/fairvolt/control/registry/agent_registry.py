@@ -15,7 +15,7 @@ from fairvolt.control.registry.recovery import LONG_FREEZE_TICKS, Inheritance, R
 from fairvolt.control.registry.registry import Registry
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType, Transport
-from fairvolt.control.registry.witness_messages import Claim, Memory, Testimony
+from fairvolt.control.registry.witness_messages import ONLY_CALLS, Claim, Memory, Testimony
 from fairvolt.control.registry.witnesses import WitnessStore
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.signals import Action
@@ -140,7 +140,7 @@ class AgentRegistry(Registry):
 
     def call_neighbors(self) -> None:
         """Once, to see which are `answering`."""
-        Poll.confirming(self._context, self._witnesses, self.recovery.epoch).step(self._tick)
+        Poll.confirming(self._context, self._witnesses, self.recovery.epoch, ONLY_CALLS).step(self._tick)
 
     def start(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
         self._store.start(self._device, stored)
@@ -231,7 +231,8 @@ class AgentRegistry(Registry):
     def _hear(self, row: int, message: Message) -> None:
         if is_witness := message.host in self._witnesses.ids:
             self._witnesses.heard_ticks[message.host] = self._tick
-        if message.kind in (MessageType.STORE, MessageType.CONFIRM):  # that start has its record by now
+        is_confirming = message.kind == MessageType.CONFIRM and message.detail != ONLY_CALLS
+        if is_confirming or message.kind == MessageType.STORE:  # that start has its record by now
             self._store.may_have_twin_for.pop(message.device, None)
         if is_witness and message.kind == MessageType.CLAIM and (claim := Claim.of(message)):
             self._meet(message.host, claim.nonce, caught_up=False)

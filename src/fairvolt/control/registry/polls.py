@@ -145,9 +145,9 @@ class Poll:
         self._age_ticks = self._majority_ticks = self._tick = 0
 
     @classmethod
-    def confirming(cls, context: OwnerContext, witnesses: Witnesses, epoch: int) -> Self:
+    def confirming(cls, context: OwnerContext, witnesses: Witnesses, epoch: int, detail: int = 0) -> Self:
         version, body = epoch * VERSIONS_PER_EPOCH, witnesses.new_question()
-        return cls(context, witnesses, Message(MessageType.CONFIRM, context.device, version, body=body))
+        return cls(context, witnesses, Message(MessageType.CONFIRM, context.device, version, detail, body=body))
 
     @property
     def granted(self) -> dict[int, int]:

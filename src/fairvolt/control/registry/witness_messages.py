@@ -12,6 +12,7 @@ _NAMING_BYTES = 48  # of a message that must fit one part
 _UNCONFIRMED, _HAS_VIEW, _FOLLOWS_ON = 0x100, 0x200, 0x400  # flags beside a witness's `Memory`
 _QUESTION_BYTES, _SINCE = 8, b">"  # a poll that names a start has a length that no other question has
 _GIVES_VIEW = 1  # the `detail` of a CONFIRM that is a `ViewOffer`
+ONLY_CALLS = 2  # and of one that only looks for newcomers, which a start may send before it has its record
 
 
 class Memory(IntEnum):
