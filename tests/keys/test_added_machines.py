@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from keys.test_true_answers import preparer
+from known_faults import assert_mended, still_broken
 from rigs.processes.changing_fleet import cloudy_town, succeeds
 from rigs.processes.keyed_machines import Machines
 from rigs.processes.real_cluster import logged, until
@@ -68,19 +69,23 @@ def test_a_new_host_refuses_a_token_that_was_revoked_between_its_prepare_and_its
         until(lambda: "ann was revoked" in call(addresses.hosts[3], access, KEYS_PATH, None, 10)[1].get("reason", ""))
 
 
+def add_a_roof(tmp_path):
+    new_rows = {
+        "tables/devices.csv": ["roof4,street,solar,F01,5,4,1"],
+        "tables/links.csv": [f"roof{number},roof4" for number in range(4)],
+        "boxes.csv": [f"roof4,{address_text(loopback_addresses(1, 0).hosts[0])},127.0.0.1,4"],
+    }
+    for name, rows in new_rows.items():
+        (tmp_path / name).write_text("\n".join([(tmp_path / name).read_text(), *rows]))
+
+
 @pytest.mark.parametrize("has_tokens", [True, False])
 def test_no_new_box_gets_a_void_key(tmp_path, capsys, has_tokens):
     with Machines(tmp_path, boxes=[4]) as boxes:
         store, last = boxes.folder.keys, boxes.all[-1]
         copy = shutil.copytree(store.path, tmp_path / "copies" / "rotating")
         assert boxes.do("rotate-keys", folder=copy) == 0
-        new_rows = {
-            "tables/devices.csv": ["roof4,street,solar,F01,5,4,1"],
-            "tables/links.csv": [f"roof{number},roof4" for number in range(4)],
-            "boxes.csv": [f"roof4,{address_text(loopback_addresses(1, 0).hosts[0])},127.0.0.1,4"],
-        }
-        for name, rows in new_rows.items():
-            (tmp_path / name).write_text("\n".join([(tmp_path / name).read_text(), *rows]))
+        add_a_roof(tmp_path)
         prepare = preparer(store.path)
         if has_tokens:
             hand_out_tokens(copy, store.path)
@@ -90,3 +95,17 @@ def test_no_new_box_gets_a_void_key(tmp_path, capsys, has_tokens):
         prepare(5)
         badge = store.credential(boxes.folder.machines()[4]).link.badge
         assert not boxes.keyrings[last].revocations.voids(badge)
+
+
+@still_broken("only a box could tell the folder of the rotation")
+def test_nor_if_no_box_answers(tmp_path):
+    with Machines(tmp_path, boxes=[4]) as boxes:
+        store = boxes.folder.keys
+        assert boxes.do("rotate-keys", folder=shutil.copytree(store.path, tmp_path / "copies" / "rotating")) == 0
+        rotated = boxes.keyrings[boxes.all[-1]].revocations
+        for box in boxes.all:
+            boxes.stop(box)
+        add_a_roof(tmp_path)
+        preparer(store.path)(5)
+        badge = store.credential(boxes.folder.machines()[4]).link.badge
+    assert_mended(not rotated.voids(badge), badge.serial)

@@ -103,3 +103,9 @@ def test_a_box_that_names_a_record_and_never_gives_it_holds_up_no_start(monkeypa
     status = street.status(0)
     assert status.get("scale", 0.5) == 0.5 and all(map(street.is_as_acknowledged, (1, 2, 3)))
     assert_mended("scale" in status, status)
+
+
+@still_broken("a box that 0.2.0 prepared has no key for its seal until a rotation")
+def test_so_does_a_cut_on_a_box_with_no_key():
+    scale = KeyedStreet(has_keys=False).scale_after_a_lie("lost", 1)
+    assert_mended(scale == 0.5, scale)

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.drills.hosts import Drill, settle, village
 
 from fairvolt.control.registry.records import Entry
@@ -57,3 +58,15 @@ def test_nobody_can_have_a_controller_overwrite_or_erase_its_own_record(monkeypa
     for false in (true._replace(scale=1.0), true._replace(version=true.version + 1)):
         store.serve(0, 0, Message(MessageType.STORE, 0, false.version, host=1, served_host=1, body=false.encode()))
     assert not store.collect()
+
+
+@still_broken("a host's copies have no seal, and the inverter shows only the rating and the enrollment")
+def test_a_host_that_has_lost_its_disk_takes_no_false_charge(monkeypatch):
+    drill, true = changed_drill("cut", monkeypatch)
+    alter(drill, 1, false := true._replace(anchor_soc=0.125))
+    drill.kill(1, down_ticks=1)
+    drill.freeze(2, 20)
+    drill.kill(0, "lost", down_ticks=1)
+    assert recovered(drill) == (0.5, True)
+    taken = drill.serving[0].node.core.registry.record(0).anchor_soc
+    assert_mended(taken != false.anchor_soc, taken)

@@ -305,14 +305,16 @@ def test_a_box_takes_no_letter_while_its_neighbors_have_later_revocations(street
     assert street.run(1) == among(0, 1) and street.keyrings[1].has_caught_up
 
 
+def pause_of(key):
+    message = {"zone": 0, "signed": [Signer.of(key).signed(Order(0, 1, OrderKind.PAUSE, 0, 1).fact()).encode().hex()]}
+    return SimpleNamespace(is_secure=True, body=b"{}", path=ORDERS_PATH, token=key.text(), json_object=lambda: message)
+
+
 @pytest.mark.parametrize(("answer_after_s", "code"), [(0.3, 401), (None, 200)])
 @pytest.mark.parametrize("has_just_started", [False, True])
 def test_a_persons_pause_waits_a_moment_for_the_peers_and_no_more(monkeypatch, has_just_started, answer_after_s, code):
     keyring, ann = keyring_of(0), AUTHORITY.token("ann", Right.CHANGE, 1, Scope.of(["pause"]))
-    message = {"zone": 0, "signed": [Signer.of(ann).signed(Order(0, 1, OrderKind.PAUSE, 0, 1).fact()).encode().hex()]}
-    request = SimpleNamespace(
-        is_secure=True, body=b"{}", path=ORDERS_PATH, token=ann.text(), json_object=lambda: message
-    )
+    request = pause_of(ann)
     clock = SimpleNamespace(now_s=0.0)
 
     def sleep(seconds):

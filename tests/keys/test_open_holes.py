@@ -3,7 +3,7 @@
 from contextlib import ExitStack, closing
 
 import pytest
-from keys.test_links import Street
+from keys.test_links import Street, pause_of
 from known_faults import assert_mended, still_broken
 from rigs.drills.hosts import village
 from rigs.processes.credentials import AUTHORITY, keyring_of
@@ -14,7 +14,9 @@ from fairvolt.control.node import Node
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry
 from fairvolt.control.rules import find_rule
+from fairvolt.host.api_gate import judge
 from fairvolt.host.order_authors import admit_authors
+from fairvolt.keys import waking
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import Right
 from fairvolt.keys.revocations import Revocations
@@ -82,3 +84,12 @@ def test_a_neighbor_cannot_pass_on_a_new_order_of_a_revoked_key():
     admit_authors(node, keyring)
     node.facts.give([0], pause := Signer.of(ann).signed(Order(0, 1, OrderKind.PAUSE, 0, 1).fact()), teller=1)
     assert_mended(pause not in node.facts.held_by(0).values(), pause)
+
+
+@still_broken("a crew must be able to stop a machine that commands, though it hears no peer")
+def test_a_machine_whose_peers_are_silent_takes_no_pause_from_a_key_that_they_know_to_be_revoked(monkeypatch):
+    monkeypatch.setattr(waking, "_WAIT_S", 0.01)
+    keyring, ann = keyring_of(0), AUTHORITY.token("ann", Right.CHANGE, 1, Scope.of(["pause"]))
+    keyring.linked.update({1, 2})
+    entry = judge(pause_of(ann), keyring)
+    assert_mended(entry.code != 200, entry.code)

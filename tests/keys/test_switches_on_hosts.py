@@ -6,6 +6,7 @@ from itertools import count
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.grids.switched_grids import two_feeders
 from rigs.processes.changing_fleet import Hosts
 from rigs.processes.credentials import AUTHORITY, keyring_of
@@ -275,3 +276,13 @@ def test_a_lie_stays_void_when_a_full_list_no_longer_names_its_author(loses_its_
         cell.start(host, () if loses_its_disk and host else cell.disks[host].values())
         assert cell.run() == {False}
     assert cell.tell(0, True, 10) and cell.run() == {True}
+
+
+@still_broken("0.4.0 noted no author, so each host that is upgraded signs what it holds as its own")
+def test_a_lie_from_before_the_upgrade_ends_with_the_revocation():
+    cell = Cell(old=HOSTS)
+    cell.tell(THIEF, True, 5)
+    cell.restart(0, 1)
+    assert cell.run() == {True}
+    beliefs = cell.revoke()
+    assert_mended(beliefs == {False}, beliefs)
