@@ -63,10 +63,11 @@ def test_nobody_can_have_a_controller_overwrite_or_erase_its_own_record(monkeypa
 @still_broken("a host's copies have no seal, and the inverter shows only the rating and the enrollment")
 def test_a_host_that_has_lost_its_disk_takes_no_false_charge(monkeypatch):
     drill, true = changed_drill("cut", monkeypatch)
+    monkeypatch.setattr(drill.judge, "see_speakers", lambda speakers: None)  # likewise
     alter(drill, 1, false := true._replace(anchor_soc=0.125))
     drill.kill(1, down_ticks=1)
     drill.freeze(2, 20)
     drill.kill(0, "lost", down_ticks=1)
     assert recovered(drill) == (0.5, True)
-    taken = drill.serving[0].node.core.registry.record(0).anchor_soc
+    taken = drill.serving[0].node.core._registry.record(0).anchor_soc
     assert_mended(taken != false.anchor_soc, taken)
