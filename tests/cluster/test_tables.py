@@ -161,18 +161,18 @@ def test_damaged_changes_are_refused_or_stay_inside_the_table():
         taken(Copy(FORM), Original(FORM, 20).changes(table(20), 0, ROOM_BYTES).tobytes(), 0, 2**32 - 1)
 
 
+def talk(ends, is_done):
+    arrived, deadline_s = [], time.monotonic() + 60
+    while not is_done(arrived):
+        assert time.monotonic() < deadline_s
+        for end in ends:
+            arrived += end.receive(0.002)
+            end.greet_silent()
+    return arrived
+
+
 def test_endpoints_send_changes_and_a_restarted_receiver_loses_no_tick():
     addresses = loopback_addresses(2, 0).hosts
-
-    def talk(ends, is_done):
-        arrived, deadline_s = [], time.monotonic() + 60
-        while not is_done(arrived):
-            assert time.monotonic() < deadline_s
-            for end in ends:
-                arrived += end.receive(0.002)
-                end.greet_silent()
-        return arrived
-
     with closing(Endpoint(0, addresses[0], keyring_of(0))) as sender:
         sender.add_peer(1, addresses[1], {})
         for _ in range(2):
@@ -189,3 +189,19 @@ def test_endpoints_send_changes_and_a_restarted_receiver_loses_no_tick():
                         (Kind.MEASUREMENTS, tick, 500)
                     }
                 assert size < 100
+
+
+def test_a_process_of_0_4_0_is_sent_whole_rows():
+    addresses = loopback_addresses(2, 0).hosts
+    with (
+        closing(Endpoint(0, addresses[0], keyring_of(0))) as sender,
+        closing(Endpoint(1, addresses[1], keyring_of(1))) as receiver,
+    ):
+        receiver.generations.greeting = lambda _: b""
+        receiver.add_peer(0, addresses[0], {Kind.MEASUREMENTS: MEASUREMENT})
+        del receiver._peers[0].accepts[Kind.MEASUREMENT_CHANGES]
+        sender.add_peer(1, addresses[1], {})
+        talk(ends := (receiver, sender), lambda _: receiver.starts_of(0))
+        sender.send(1, Kind.MEASUREMENTS, 1, rows := table(100, 1))
+        arrived = talk(ends, lambda arrived: receiver.counts["malformed"] or len(rows_of(arrived, MEASUREMENT)) == 100)
+        assert rows_of(arrived, MEASUREMENT).tobytes() == rows.tobytes()

@@ -79,3 +79,28 @@ def test_a_box_of_0_4_0_that_hears_nobody_is_installed(mesh, monkeypatch):
     monkeypatch.setattr(KeyKeeper, "ask_switches", as_0_4_0)
     install(mesh, 0, 2)
     until(lambda: mesh.truth()["d2"].get("state") == "enrolled")
+
+
+def test_a_box_is_not_installed_without_a_state_that_0_4_0_cannot_pass_on(mesh, monkeypatch):
+    ask_switches, old = KeyKeeper.ask_switches, set()
+
+    def as_0_4_0(keeper, boxes, message):
+        refusals = {box: {"status": "refused"} for box in boxes if box.number in old}
+        return ask_switches(keeper, [box for box in boxes if box not in refusals], message) | refusals
+
+    def refusal():
+        code, text = mesh.says("install", "d2", "--timeout", 1, folder=mesh.theirs.path)
+        assert code == 3, text
+        return "(S1, tie)" in text and text
+
+    monkeypatch.setattr(KeyKeeper, "ask_switches", as_0_4_0)
+    install(mesh, 0, 4)
+    ask(mesh, *TRANSFER, PAUSE)
+    until(lambda: all(mesh.truth()[name].get("moved_switches") == ["S1", "tie"] for name in ("d0", "d4")))
+    mesh.switch_on(2)
+    for boxes, advice in (({2}, "Upgrade it"), ({0, 4}, "Upgrade them")):
+        old.update(boxes)
+        assert advice in until(refusal)
+        old.clear()
+    ask(mesh, ("install", "d2"))
+    assert_paused(mesh, "d2")

@@ -22,9 +22,16 @@ def ask_keys(
     message: Callable[[Machine], Json | None] = lambda _: None,
     path: str = KEYS_PATH,
 ) -> dict[Machine, Json]:
+    answers = ask_each(access, machines, message, path)
+    return {machine: answer if "status" in answer else {"status": "retry"} for machine, answer in answers.items()}
+
+
+def ask_each(
+    access: Access, machines: Sequence[Machine], message: Callable[[Machine], Json | None], path: str
+) -> dict[Machine, Json]:
     def ask(machine: Machine) -> Json:
         answer = call(machine.address, access, path, message(machine), _CALL_S)[1]
-        return answer if isinstance(answer, dict) and "status" in answer else {"status": "retry"}
+        return answer if isinstance(answer, dict) else {}
 
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         return dict(zip(machines, pool.map(ask, machines), strict=True))

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 
+from fairvolt.commissioning.area_map import switch_key
 from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.orders.order import order_in
 from fairvolt.host.api_server import BODY_LIMIT_BYTES
@@ -21,6 +22,8 @@ from fairvolt.wire.zones import Zone
 
 _UNSAVED = "it has yet to save {}"
 _PARTIAL = "too few boxes have told its zone's orders ({}). If they stay down, see --without-silent"
+_TOO_OLD = "it runs 0.4.0, which cannot be told that switches have moved ({}). Upgrade it first"
+_UNTOLD = "only boxes of 0.4.0 know that switches have moved ({}). Upgrade them first"
 _UNSURE_IN_0_4 = "since it started, too few of its peers have told it which tokens are revoked"
 
 
@@ -86,7 +89,20 @@ class Briefing:
                 answers[box]["reason"] = _UNSAVED.format("the states of the switches")
             elif may_hide_copies(len(silent)) and not self._without_silent:
                 answers[box]["reason"] = _PARTIAL.format("no answer about the switches")
+            elif box in new:
+                answers[box]["reason"] = self._why_unhanded(said[-1], replies)
         return answers
+
+    def _why_unhanded(self, own: Json, replies: Mapping[Machine, Json]) -> str:
+        """A box of 0.4.0 neither gives nor takes states, and does not say whose map it shares."""
+        keeper = self._keeper
+        if own["status"] == "refused":
+            moved = keeper.moved_switches([box for box, state in keeper.states.items() if state["status"] == "heard"])
+            return _TOO_OLD.format(", ".join(sorted(moved))) if moved else ""
+        moved = keeper.moved_switches([box for box, reply in replies.items() if reply["status"] == "refused"])
+        held = {fact.key for fact in _facts_in(own)}
+        lacking = sorted(name for name in moved if switch_key(name) not in held)
+        return _UNTOLD.format(", ".join(lacking)) if lacking else ""
 
     def _hand_orders(
         self, zone: Zone, places: Mapping[Machine, int], boxes: Collection[Machine], new: Collection[Machine]

@@ -185,7 +185,7 @@ class Handover:
             placements = [stand.get("placement") if self._is_of_this_history(stand) else None for stand in earlier]
             if self.plan["placement"] in placements:
                 once_any_has_moved()
-            elif None not in placements:
+            elif None not in placements and self._staying.keys() <= stands.keys():  # it has asked all that would know
                 strays = (name for name in self._added & stands.keys() if self._has_taken_over(stands[name]))
                 reasons |= {name: reasons[name] or _STRAY for name in strays}
             if not any(reasons.values()):

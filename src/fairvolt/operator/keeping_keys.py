@@ -11,7 +11,7 @@ from typing import NamedTuple
 from fairvolt.errors import InputError
 from fairvolt.host.access import offices_access
 from fairvolt.host.api_client import IS_VOID
-from fairvolt.host.api_messages import ORDERS_PATH, SWITCHES_PATH
+from fairvolt.host.api_messages import DEVICES_PATH, ORDERS_PATH, SWITCHES_PATH
 from fairvolt.host.mesh_access import MeshAccess
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import FIRST_PERSON, Badge, Right, person
@@ -29,7 +29,7 @@ from fairvolt.keys.revocations import (
 from fairvolt.keys.scope import CHANGES, Scope
 from fairvolt.keys.signer import OPERATOR_KEY
 from fairvolt.keys.store import USUAL_TOKENS, token_in
-from fairvolt.operator.asking_keys import ask_keys, lists_in
+from fairvolt.operator.asking_keys import ask_each, ask_keys, lists_in
 from fairvolt.operator.handover import Handover
 from fairvolt.operator.log import Json
 from fairvolt.operator.outdated import outdated, why_outdated
@@ -137,6 +137,11 @@ class KeyKeeper:
 
     def ask_switches(self, machines: list[Machine], message: Json) -> dict[Machine, Json]:
         return ask_keys(self._access, machines, lambda _: message, SWITCHES_PATH)
+
+    def moved_switches(self, boxes: list[Machine]) -> set[str]:
+        """Those that any of these boxes shows."""
+        answers = ask_each(self._access, boxes, lambda _: None, DEVICES_PATH).values()
+        return {name for each in answers for own in each.get("devices", ()) for name in own.get("moved_switches", ())}
 
     def _catch_up(self) -> None:
         before = self.revocations

@@ -144,7 +144,8 @@ class ClusterFolder:
         if (len(found.hosts), len(found.grids)) != (plan["hosts"], plan["grids"]):
             raise InputError(
                 f"{path}: lists {len(found.hosts)} hosts and {len(found.grids)} grid processes, "
-                f"but the cluster was prepared for {plan['hosts']} and {plan['grids']}"
+                f"but the cluster was prepared for {plan['hosts']} and {plan['grids']}. "
+                "If a `prepare` was cut short in this folder, repeat it"
             )
         return replace(found, spare=frozenset(plan["spare"]))
 

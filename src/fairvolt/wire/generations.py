@@ -38,8 +38,8 @@ def delta_frame_bytes_in(greeting: bytes) -> int:
     return generation_in(greeting[4 * _BYTES :])
 
 
-def fills_ratings(greeting: bytes) -> bool:
-    """A grid process of 0.4.0 leaves anything in the `rating` of a measurement."""
+def is_after_0_4_0(greeting: bytes) -> bool:
+    """That release takes only whole rows, and leaves anything in the `rating` of a measurement."""
     return bool(generation_in(greeting[5 * _BYTES :]))
 
 
