@@ -9,14 +9,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from fairvolt.cli.year_options import add_year_options, chosen_sources
+from fairvolt.cli.year_options import add_year_options, chosen_weather
 from fairvolt.launch.year.alternatives import IEEE_1547, alternatives
 from fairvolt.launch.year.counts import customers
 from fairvolt.launch.year.days import sample_of
 from fairvolt.launch.year.figures import FIGURES, totals
 from fairvolt.launch.year.stretches import run_stretches
 from fairvolt.launch.year.study import USUAL_DAYS, Effort, days_without_boxes, whole_days
-from fairvolt.launch.year.weather import year_weather
 from fairvolt.opendss.invcontrol import seconds_under_invcontrol
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
@@ -64,7 +63,7 @@ if __name__ == "__main__":
     parser.add_argument("--speeds", type=float, nargs="+", default=[60, 1])
     args = parser.parse_args()
     scenario = load_scenario(args.scenario)
-    weather = year_weather(scenario, chosen_sources(args))
+    weather = chosen_weather(scenario, args)
     days = sample_of(weather, args.days, avoiding=sample_of(weather, USUAL_DAYS).days.tolist()).days
     print(f"days {days + 1}".ljust(36), *(each.column.rjust(18) for each in FIGURES), "processor s".rjust(18))
     rows = alternatives(scenario, args.rows.split(","))

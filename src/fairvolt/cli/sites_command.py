@@ -3,11 +3,10 @@
 import argparse
 
 from fairvolt import files
-from fairvolt.cli.year_options import add_year_options, chosen_sources
+from fairvolt.cli.year_options import add_year_options, chosen_weather
 from fairvolt.launch.sites.page import FILES, LIST, PAGE, SCENARIO, conclusion, notes, table, write_sites
 from fairvolt.launch.sites.study import USUAL_DAYS, USUAL_DRAWS, Question, sites
 from fairvolt.launch.study_files import text_table
-from fairvolt.launch.year.weather import year_weather
 from fairvolt.memory import rare_collections
 from fairvolt.scenario.load import load_scenario
 
@@ -26,7 +25,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 def main(args: argparse.Namespace) -> int:
     question = Question(args.boxes, args.range_m, args.days, args.draws, args.homes_only)
     scenario = load_scenario(args.scenario)
-    weather = year_weather(scenario, chosen_sources(args))
+    weather = chosen_weather(scenario, args)
     with files.Claim(args.out, FILES) as claim:
         study = sites(scenario, weather, question, args.jobs, args.out)
         write_sites(study, claim)

@@ -4,7 +4,7 @@ import argparse
 import sys
 
 from fairvolt import files
-from fairvolt.cli.year_options import add_year_options, chosen_sources
+from fairvolt.cli.year_options import add_year_options, chosen_weather
 from fairvolt.launch.study_files import text_table
 from fairvolt.launch.year.accuracy import TOLERANCE
 from fairvolt.launch.year.alternatives import TITLES, USUAL, Alternative, alternatives
@@ -12,7 +12,6 @@ from fairvolt.launch.year.figures import PRICES, read_prices
 from fairvolt.launch.year.page import FILES, PAGE, write_year
 from fairvolt.launch.year.study import USUAL_DAYS, USUAL_SPEED, Effort, year
 from fairvolt.launch.year.table import Result, conclusion, notes, table
-from fairvolt.launch.year.weather import year_weather
 from fairvolt.memory import rare_collections
 from fairvolt.scenario.load import load_scenario
 
@@ -52,7 +51,7 @@ def main(args: argparse.Namespace) -> int:
     effort = Effort(days, speed, args.check_days, may_slow=args.speed is None, may_add_days=args.days is None)
     prices = read_prices(args.price)
     scenario = load_scenario(args.scenario)
-    weather = year_weather(scenario, chosen_sources(args))
+    weather = chosen_weather(scenario, args)
     with files.Claim(args.out, FILES) as claim:
         rows = alternatives(scenario, args.rows.replace(",", " ").split())
         study = year(scenario, rows, weather, effort, args.jobs, args.out, _tell_of_slowing, _tell_of_more_days)

@@ -1,10 +1,12 @@
 """Where a year's sun and load come from."""
 
 import argparse
+import sys
 from pathlib import Path
 
-from fairvolt.launch.year.weather import Sources
+from fairvolt.launch.year.weather import Sources, YearWeather, year_weather
 from fairvolt.launch.year.weather_files import Roof
+from fairvolt.scenario.model import Scenario
 
 
 def add_year_options(parser: argparse.ArgumentParser, out: str) -> None:
@@ -24,6 +26,11 @@ def add_year_options(parser: argparse.ArgumentParser, out: str) -> None:
     add("--azimuth", type=float, metavar="DEGREES", help="east of north (default: toward the equator)")
 
 
-def chosen_sources(args: argparse.Namespace) -> Sources:
+def chosen_weather(scenario: Scenario, args: argparse.Namespace) -> YearWeather:
+    """Its doubts are told at once, since a study takes long."""
     columns, scales = (args.sun_column, args.load_column), (args.full_sun, args.peak_load)
-    return Sources(args.sun, args.load, *columns, *scales, args.utc_offset_h, Roof(args.tilt, args.azimuth))
+    sources = Sources(args.sun, args.load, *columns, *scales, args.utc_offset_h, Roof(args.tilt, args.azimuth))
+    weather = year_weather(scenario, sources)
+    for doubt in weather.doubts:
+        print(f"warning: {doubt}", file=sys.stderr)
+    return weather

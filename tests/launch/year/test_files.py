@@ -1,6 +1,7 @@
 """A year's sun and load, as planners have them."""
 
 import re
+from argparse import ArgumentParser
 from datetime import datetime, timedelta
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import numpy as np
 import pytest
 from rigs.grids.tiny_grids import tiny
 
+from fairvolt.cli.year_options import add_year_options, chosen_weather
 from fairvolt.errors import InputError
 from fairvolt.launch.year.series import NO_ZONE, read_series
 from fairvolt.launch.year.weather import Sources, year_weather
@@ -116,13 +118,69 @@ SAME_LOAD = {
     "a leap year": (lines("time,value", stamps(year=2024, count=8784), LEAP_LOAD), {}),
     "a bare leap year": (lines("", LEAP_LOAD), {}),
     "quarter hours": (lines("", QUARTERS), {}),
+    **{
+        f"{name} of quarter hours": (lines(f"index,{name}", range(35_040), scale * QUARTERS), {})
+        for name, scale in {"Energy (kW-hr)": 50, "MWHr": 0.05, "kWh/h": 200, "Load (W)": 2e5, "Wh": 5e4}.items()
+    },
+    "megawatts": (lines("index,Watts Bar (megawatts)", HOURS, LOAD / 5), {}),
+    "a unit in each row": (lines("value,UOM", QUARTERS / 20, ["MWh"] * 35_040), {}),
+    "beside vars": (lines("index,Load MVAR,Load MW", HOURS, LOAD, LOAD / 5), {}),
+    "beside a register": (lines("register,kW", 40_000 + np.cumsum(LOAD) / 10, 200 * LOAD), {}),
+    "hours of the year, sorted by load": (lines("Hour,value", np.argsort(LOAD) + 1, np.sort(LOAD)), {}),
+    "days of the year, sorted by hour": (
+        lines("DOY,Hour,value", HOURS % 365 + 1, HOURS // 365, LOAD.reshape(365, 24).T.ravel()),
+        {},
+    ),
+    "months alone": (lines("Month,value", stamps("%b"), LOAD), {}),
+    "a named zone": (lines("Time (EST),value", stamps(), LOAD), {"utc_offset_h": -5}),
+    "a zone in each row": (lines("time,tz,value", stamps(), ["EST"] * 8760, LOAD), {"utc_offset_h": -5}),
+    "no zone beside UTC": (lines("time_utc,time,value", stamps(later_h=5.5), stamps(), LOAD), {"utc_offset_h": -5}),
+    "beside the time of the export": (lines("Updated,Read,value", stamps(later_h=30), stamps(), LOAD), {}),
+    "intervals by their starts": (lines("Start Time,value", stamps(later_h=0), LOAD), {}),
+    "intervals by their ends": (lines("Hour Ending,value", stamps(later_h=1), LOAD), {}),
+    "hours by their ends, with minutes": (
+        lines("Date,HE,Minute,value", stamps("%Y-%m-%d"), HOURS % 24 + 1, [30] * 8760, LOAD),
+        {},
+    ),
+    "dates at midnight": (lines("Date,Hour,value", stamps("%Y-%m-%d 00:00:00"), HOURS % 24, LOAD), {}),
 }
 
 
 @pytest.mark.parametrize("form", SAME_LOAD)
 def test_each_form_gives_the_same_load(read, form):
     text, options = SAME_LOAD[form]
-    assert hourly(read(text, **options)) == pytest.approx(LOAD, abs=0.007)
+    assert hourly(weather := read(text, **options)) == pytest.approx(LOAD, abs=0.007)
+    assert bool(weather.doubts) == ("for some weeks" in form)
+
+
+def in_june(values, instead):
+    return np.where(np.arange(len(values)) * 12 // len(values) == 5, instead, values)
+
+
+DOUBTS = {
+    "is only 0.4% of the tables' load": lines("kW", LOAD),
+    "it is 0 or stands still for 7": lines("", in_june(LOAD, 0)),
+    "stands still for 696 hours": lines("", in_june(LOAD, 0.5)),
+    "500 rows have another row's time": lines("time,value", stamps() + stamps(count=500), [*LOAD, *LOAD[:500] / 2]),
+    "for 30 days its readings come at another pace": lines(
+        "time,kWh", QUARTERS_AT, in_june(50 * QUARTERS, np.where(np.arange(35_040) % 2, "", "25"))
+    ),
+}
+
+
+@pytest.mark.parametrize("doubt", DOUBTS)
+def test_a_doubt_is_named_before_the_study_and_in_its_notes(read, tmp_path, capsys, doubt):
+    assert doubt in read(DOUBTS[doubt]).notes[1]
+    add_year_options(parser := ArgumentParser(), "out")
+    chosen_weather(FEEDER, parser.parse_args(["x", f"--sun={tmp_path}/sun.csv", f"--load={tmp_path}/load.csv"]))
+    assert doubt in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(("forward", "back"), [(249, 94), (95, 298)], ids=["Chile", "Mexico"])
+def test_any_country_s_summer_shows_by_its_short_and_its_long_day(read, forward, back):
+    after, before = 24 * forward + 2 <= HOURS, 24 * back + 1 > HOURS
+    times = np.where(after & before if forward < back else after | before, stamps(later_h=1.5), stamps())
+    assert np.sort(abs(hourly(read(lines("time,value", times, LOAD))) - LOAD))[-4] < 0.007
 
 
 def test_clocks_that_change_with_no_zone_are_read(read):
@@ -226,6 +284,11 @@ REFUSED = {
     "a word": ({"load": lines("value", [*LOAD[1:], "lots"])}, "row 8761, value: 'lots' is not a number"),
     "UTC by its name": ({"load": lines("Time (GMT),value", stamps(), LOAD)}, "--utc-offset-h"),
     "a stray peak": ({"load": lines("", [*LOAD[1:], 9999]), "peak_load": 1}, "stray peak on day 365"),
+    "vars": ({"load": lines("index,Load MVAR", HOURS, LOAD)}, "no name for the load"),
+    "a register": ({"load": lines("kWh", np.cumsum(LOAD)), "peak_load": 1}, "only rise"),
+    "two units": ({"load": lines("value,unit", LOAD, ["kW", "MW"] * 4380)}, "different units"),
+    "UTC in each row": ({"load": lines("time,tz,value", stamps(), ["UTC"] * 8760, LOAD)}, "--utc-offset-h"),
+    "an unknown calendar": ({"load": from_july("Monat,Tag,value", "%m,%d")}, "'07' under 'monat'"),
     "watts": ({"sun": lines("", 1000 * SUN)}, "--full-sun"),
     "sun at night": ({"sun": lines("", np.roll(SUN, 7))}, "highest at about 19 h"),
     "negative sun": ({"sun": lines("", -SUN)}, "output must be positive"),

@@ -36,7 +36,8 @@ def numbered_times(cells: Array) -> tuple[Times, bool] | None:
         moments = pd.to_datetime(cells, format=form, errors="coerce").to_numpy()
         readings.append(((moments - np.datetime64(0, "s")) / np.timedelta64(1, "s"), UNZONED))
     readings += [(numbers / per_s, ZONED) for per_s in _UNIX_PER_S]
-    readings.append((np.round((numbers - _SPREADSHEETS_1970) * DAY_S), UNZONED))
+    if _is_evenly_paced(days_s := np.round((numbers - _SPREADSHEETS_1970) * DAY_S)):  # as no meter's register is
+        readings.append((days_s, UNZONED))
     for seconds, scale in readings:
         is_read = np.isfinite(seconds)
         if is_read.mean() > _LEAST_READ and _run_through_a_year(seconds[is_read]):
@@ -48,6 +49,12 @@ def _is_written_as(cell: str, form: str) -> bool:
     with suppress(ValueError):
         return len(datetime.strptime(cell, form).strftime(form)) == len(cell) or "%B" in form
     return False
+
+
+def _is_evenly_paced(seconds: Array) -> bool:
+    """Rounding makes up to three steps of one."""
+    counts = np.unique(np.diff(seconds[np.isfinite(seconds)]), return_counts=True)[1]
+    return bool(np.sort(counts)[-3:].sum() > counts.sum() / 2)
 
 
 def _run_through_a_year(seconds: Array) -> bool:

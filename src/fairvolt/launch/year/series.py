@@ -1,6 +1,5 @@
 """A year of load or sun from a planner's CSV file."""
 
-import re
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -8,25 +7,35 @@ import numpy as np
 from scipy.ndimage import grey_opening, median_filter
 
 from fairvolt.errors import InputError
-from fairvolt.launch.year.row_times import CALENDAR, names_local_time, row_times, stamped_columns, words_of
+from fairvolt.launch.year.load_units import Unit, is_no_load, unit_in
+from fairvolt.launch.year.row_times import (
+    CALENDAR,
+    ZONE_COLUMNS,
+    are_local,
+    in_order,
+    row_times,
+    stamped_columns,
+    words_of,
+)
 from fairvolt.launch.year.summer_time import summer_shift_s
 from fairvolt.scenario import limits
 from fairvolt.scenario.csv_cells import column_name, column_names
-from fairvolt.scenario.csv_table import read_table
+from fairvolt.scenario.csv_table import Table, read_table
 from fairvolt.scenario.problems import Problems, quoted, read_text
 from fairvolt.scenario.profiles import TIME_COLUMNS, Times
 from fairvolt.scenario.timestamps import DAY_S, UNZONED, ZONED
 from fairvolt.scenario.year_clock import DAYS, MIDDLES_S, STEP_S, STEPS_A_DAY, YEAR_S, in_quarter_hours, seconds_of_year
 from fairvolt.units import Array
 
-_NOT_VALUES = (*TIME_COLUMNS, "date", *CALENDAR, "index", "step")
+_NOT_VALUES = (*TIME_COLUMNS, "date", *CALENDAR, *ZONE_COLUMNS, "index", "step")
 _OWN_WORDS = {"load": {"load", "demand"}, "sun": {"sun", "solar", "pv", "ghi"}}
 _USUAL_NAMES = ("value", "mult", "pu", "kw", "mw", "kwh", "mwh", "load", *sorted(_OWN_WORDS["sun"]))
 _ROWS_A_DAY = (24, 48, 96, 144, 288, 1440)
 _LEAP_DAY = 59
 _LONGEST_LINE_S = 3 * 3600  # a longer gap is filled from other days
 _MOST_MISSING = 0.1
-_ENERGY = re.compile(r"[km](w|va)h(?![a-z])")
+_UNIT_COLUMNS = ("unit", "units", "uom", "unit_of_measure")
+_MOST_CLASHES = 0.002  # of the times, that have two values. One hour does when the clocks go back
 _ROWS_OF_A_PACE = 23  # fewer that lie further apart are readings between gaps
 
 # How a file's times were read, as a study says it.
@@ -44,6 +53,8 @@ class Series:
     row_h: float  # from one reading to the next, as a rule
     clock: str = NO_TIMES
     was_in_utc: bool = False  # by the file's own word
+    unit: Unit | None = None
+    doubts: tuple[str, ...] = ()
 
     def from_utc(self, utc_offset_h: float) -> "Series":
         """For times that name no zone."""
@@ -66,13 +77,29 @@ def read_series(path: Path, option: str, column: str | None = None, utc_offset_h
     values = table.numbers(column, needed=False, default=np.nan, share=True)
     times = row_times(table, stamped)
     problems.raise_any()
+    unit = unit_in(column) or _unit_of_rows(table)
     if not times:
-        return gaps_filled(path, column, _evenly(path, len(values)), values)
+        t_s = _evenly(path, len(values))
+        return gaps_filled(path, column, t_s, values[in_order(table, [name for name in read if name != column])], unit)
     t_s, clock = _dated(path, times, values, utc_offset_h)
-    if clock == NO_ZONE and stamped and names_local_time(stamped[0]):
+    if clock == NO_ZONE and are_local(table, stamped):
         clock = _LOCAL
-    was_in_utc = times.scale == ZONED and not times.zone_s.any()
-    return replace(gaps_filled(path, column, t_s, values), clock=clock, was_in_utc=was_in_utc)
+    series, was_in_utc = gaps_filled(path, column, t_s, values, unit), times.scale == ZONED and not times.zone_s.any()
+    return replace(series, clock=clock, was_in_utc=was_in_utc, doubts=series.doubts + _clashes(times.seconds, values))
+
+
+def _unit_of_rows(table: Table) -> Unit | None:
+    units = {unit_in(f"({cell})") for name in _UNIT_COLUMNS for cell in {*table.text(name)} if cell}
+    if len(units) > 1:
+        raise InputError(f"{table.path}: its rows have different units; keep one series in a file")
+    return next(iter(units), None)
+
+
+def _clashes(t_s: Array, values: Array) -> tuple[str, ...]:
+    rows = np.unique(np.column_stack([t_s, values])[np.isfinite(values)], axis=0)
+    count = len(rows) - len(np.unique(rows[:, 0]))
+    doubt = f"{count:,} rows have another row's time and not its value, and were averaged. Keep one series in a file"
+    return (doubt,) * (count > _MOST_CLASHES * len(rows))
 
 
 def _bare_numbers(path: Path) -> Array | None:
@@ -86,9 +113,10 @@ def _bare_numbers(path: Path) -> Array | None:
 
 
 def _value_column(path: Path, option: str, names: list[str]) -> str:
-    others = [name for name in names if name not in _NOT_VALUES]
+    others = [name for name in names if name not in (*_NOT_VALUES, *_UNIT_COLUMNS)]
     own, foreign = _OWN_WORDS[option], _OWN_WORDS["sun" if option == "load" else "load"]
     possible = [name for name in others if words_of(name) & own or not words_of(name) & foreign]
+    possible = [name for name in possible if not is_no_load(name)]
     usual = [name for name in possible if not words_of(name).isdisjoint(_USUAL_NAMES)]
     likely = usual or [name for name in possible if words_of(name) & own or len(others) == 1]
     if "value" in others or len(likely) == 1:
@@ -135,7 +163,7 @@ def _dated(path: Path, times: Times, values: Array, utc_offset_h: float | None) 
     return seconds_of_year(local_s - shift_s), _SUMMER if shift_s.any() else NO_ZONE
 
 
-def gaps_filled(path: Path, column: str, t_s: Array, values: Array) -> Series:
+def gaps_filled(path: Path, column: str, t_s: Array, values: Array, unit: Unit | None = None) -> Series:
     """A long gap takes the same time of the nearest days, since a straight line would put sun into its nights."""
     kept = np.isfinite(t_s) & np.isfinite(values)
     t_s, values = t_s[kept], values[kept]
@@ -149,13 +177,19 @@ def gaps_filled(path: Path, column: str, t_s: Array, values: Array) -> Series:
             f"{path}: has no readings for {missing.mean():.0%} of the year; a year needs one at least every "
             f"{_LONGEST_LINE_S // 3600} hours, on nine days in ten"
         )
-    row_s = float(np.median(spans_s))
-    if _ENERGY.search(column):  # a meter that is read more often shows less each time
+    row_s, doubts = float(np.median(spans_s)), tuple[str, ...]()
+    if unit and unit.is_energy:  # a meter that is read more often shows less each time
         # Missing readings can outnumber the others for a while, but only a slower meter leaves no short span at all.
         slowest_s = np.maximum(grey_opening(spans_s, _ROWS_OF_A_PACE, mode="wrap"), row_s)
         paces_s = np.minimum(median_filter(spans_s, _ROWS_OF_A_PACE, mode="wrap"), slowest_s)
-        values = values * row_s / np.where(spans_s == np.roll(paces_s, -1), spans_s, np.roll(paces_s, 1))[moment]
+        paces_s = np.where(spans_s == np.roll(paces_s, -1), spans_s, np.roll(paces_s, 1))
+        values = values * row_s / paces_s[moment]
+        if other_days := round(paces_s[abs(paces_s / row_s - 1) > 0.25].sum() / DAY_S):
+            doubts = (
+                f"for {other_days} days its readings come at another pace, and each was taken as the {unit.name} since "
+                "the last. If rows are missing there instead, empty the rest of them too",
+            )
     year, days = in_quarter_hours(t_s, values).reshape(missing.shape), np.arange(DAYS)
     for step, gaps in enumerate(missing.T):
         year[gaps, step] = np.interp(days[gaps], days[~gaps], year[~gaps, step], period=DAYS)
-    return Series(year.ravel(), column, float(missing.sum() * STEP_S / 3600), row_s / 3600)
+    return Series(year.ravel(), column, float(missing.sum() * STEP_S / 3600), row_s / 3600, unit=unit, doubts=doubts)

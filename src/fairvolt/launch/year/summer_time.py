@@ -30,6 +30,9 @@ def summer_shift_s(local_s: Array, values: Array) -> Array:
     is_short = (rows == 23 * an_hour) | lacks_night & is_sunday & (rows <= 23 * an_hour)
     is_long = (rows == 25 * an_hour) | (2 * repeated >= an_hour) & (repeated <= an_hour)
     starts_s, found = seconds_of_year(days * DAY_S), []
+    odd = [1 + np.flatnonzero(each[1:-1]) for each in (is_short, is_long)]  # a file may begin and end at any hour
+    if len(odd[0]) == len(odd[1]) == 1 and _are_a_summer_apart(*days[np.concatenate(odd)]):
+        found.append((np.inf, starts_s[odd[0][0]] + 2.5 * _HOUR_S, starts_s[odd[1][0]] + 2 * _HOUR_S))
     for weeks in _WEEKS:
         # A day more, since an hour 25 falls on the Monday.
         spring, autumn = (_within(starts_s, first, length) for first, length in zip(weeks, (7, 8), strict=True))
@@ -44,6 +47,12 @@ def summer_shift_s(local_s: Array, values: Array) -> Array:
         return np.zeros(len(local_s))
     (_, from_s, to_s), t_s = max(found, key=lambda each: each[0]), seconds_of_year(local_s)
     return _HOUR_S * ((t_s >= from_s) ^ (t_s >= to_s) ^ (from_s > to_s))
+
+
+def _are_a_summer_apart(*days: float) -> bool:
+    """Whether clocks may go forward on one and back on the other, in any country: at weekends near the equinoxes."""
+    months = sorted(int(np.datetime64(int(day), "D").astype("datetime64[M]").astype(int)) % 12 + 1 for day in days)
+    return months[0] in (3, 4) and months[1] in (9, 10, 11) and all(day % 7 in range(1, _SUNDAY + 1) for day in days)
 
 
 def _is_copy(local_s: Array, values: Array) -> Array:

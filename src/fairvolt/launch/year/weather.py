@@ -1,6 +1,5 @@
 """The year's sun and load, from the user's files or else from the feeder's own shapes."""
 
-import re
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -18,9 +17,10 @@ from fairvolt.scenario.year_clock import MIDDLES_S, STEP_S, STEPS_A_DAY, YEAR_S
 from fairvolt.units import Array
 
 _MOST_MULTIPLIER = 2.0  # a series that goes higher is in some unit
-_UNIT = re.compile(r"(?P<size>[km])(?P<kind>w|va)(?P<energy>h?)(?![a-z])")
+_LEAST_PEAK = 0.4  # times the tables' load, which is usually a peak too
 _STRAY_PEAK = 4.0  # times what the load stays under for 99% of the year
 _USUAL_NOON_H = 12.5
+_LONGEST_DEAD_H = 12
 
 
 @dataclass(frozen=True)
@@ -50,6 +50,7 @@ class YearWeather:
     sun: Array
     load: Array
     notes: tuple[str, ...] = ()
+    doubts: tuple[str, ...] = ()  # which the notes have too
 
     def at(self, t_s: Array) -> tuple[Array, Array]:
         sun, load = (np.interp(t_s, MIDDLES_S, each, period=YEAR_S) for each in (self.sun, self.load))
@@ -57,25 +58,29 @@ class YearWeather:
 
 
 def year_weather(scenario: Scenario, sources: Sources) -> YearWeather:
-    sun, of_sun, sun_was_in_utc = _sun(scenario, sources)
-    load, of_load = _load(scenario, sources, sun_was_in_utc)
+    sun, of_sun, suns = _sun(scenario, sources)
+    load, of_load, doubts = _load(scenario, sources, bool(suns and suns.was_in_utc))
+    of_each = (sources.sun, suns.doubts if suns else ()), (sources.load, doubts)
+    sun_doubts, load_doubts = ([f"{path.name}: {doubt}" for doubt in own if path] for path, own in of_each)
     notes = (
-        f"The sun is {of_sun}. PV could give {sun.sum() * STEP_S / 3600:,.0f} kWh a year for each kW.",
-        f"The load is {of_load}. It runs from {load.min():.0%} to {load.max():.0%} of the tables' load.",
+        f"The sun is {of_sun}. PV could give {sun.sum() * STEP_S / 3600:,.0f} kWh a year for each kW."
+        + "".join(f" Warning: {doubt}." for doubt in sun_doubts),
+        f"The load is {of_load}. It runs from {load.min():.0%} to {load.max():.0%} of the tables' load."
+        + "".join(f" Warning: {doubt}." for doubt in load_doubts),
     )
-    return YearWeather(sun, load, notes)
+    return YearWeather(sun, load, notes, (*sun_doubts, *load_doubts))
 
 
-def _sun(scenario: Scenario, sources: Sources) -> tuple[Array, str, bool]:
-    """With its origin, and whether its file is known to be in UTC."""
+def _sun(scenario: Scenario, sources: Sources) -> tuple[Array, str, Series | None]:
+    """With its origin, and what its file has."""
     if (path := sources.sun) is None:
         if "year_sun" not in (scenario.circuit or {}):
             raise InputError(f"{scenario.name}: has no yearly shape of sun; give --sun a TMY3, NSRDB, EPW or CSV file")
-        return (scenario.circuit or {})["year_sun"].astype(float).clip(min=0), "the feeder's own yearly shape", False
+        return (scenario.circuit or {})["year_sun"].astype(float).clip(min=0), "the feeder's own yearly shape", None
     if kind := weather_format(path):
         series, lacks = read_sun(path, kind, sources.roof, sources.utc_offset_h)
         origin = _origin(path, series, f"on panels with a tilt of {sources.roof.tilt:g}°", *lacks)
-        return series.values.clip(min=0), origin, series.was_in_utc
+        return series.values.clip(min=0), origin, series
     series = read_series(path, "sun", sources.sun_column, sources.utc_offset_h)
     if series.clock == NO_ZONE and sources.utc_offset_h:  # the option may be meant for the load alone
         readings = series, series.from_utc(sources.utc_offset_h)
@@ -91,22 +96,30 @@ def _sun(scenario: Scenario, sources: Sources) -> tuple[Array, str, bool]:
     hour = brightest_h(MIDDLES_S, sun)
     if sun.max() > 0 and not NOON_H[0] <= hour <= NOON_H[1]:
         raise InputError(f"{path}: its sun is highest at about {hour:.0f} h; give local times, or their time zone")
-    return sun.clip(min=0), _origin(path, series, f"where {sources.full_sun or 1:g} is full sun"), series.was_in_utc
+    return sun.clip(min=0), _origin(path, series, f"where {sources.full_sun or 1:g} is full sun"), series
 
 
-def _load(scenario: Scenario, sources: Sources, sun_was_in_utc: bool) -> tuple[Array, str]:
+def _load(scenario: Scenario, sources: Sources, sun_was_in_utc: bool) -> tuple[Array, str, list[str]]:
+    """With its origin, and each way in which its file may have been misread."""
+    doubts = list[str]()
     if path := sources.load:
-        series, doubts = read_series(path, "load", sources.load_column, sources.utc_offset_h), []
+        series = read_series(path, "load", sources.load_column, sources.utc_offset_h)
+        doubts += [*series.doubts, *_dead_readings(series.values)]
         if series.clock == NO_ZONE and sources.utc_offset_h:
             if sun_was_in_utc:
                 doubts.append(
-                    "Warning: --utc-offset-h was taken for the sun alone. If the load's times are in UTC too, "
+                    "--utc-offset-h was taken for the sun alone. If the load's times are in UTC too, "
                     "put UTC in the name of their column"
                 )
             else:
                 series = series.from_utc(sources.utc_offset_h)
         load, unit = _as_multiplier(scenario, path, series, sources.peak_load is not None)
-        origin = _origin(path, series, unit, *doubts)
+        origin = _origin(path, series, unit)
+        if load.max() < _LEAST_PEAK and sources.peak_load is None:
+            doubts.append(
+                f"read {unit}, its peak is only {100 * load.max():.2g}% of the tables' load. If it has another unit, "
+                "put that in its column's name. If it is of a part of the feeder, scale it with --peak-load"
+            )
     elif "year_load" in (scenario.circuit or {}):
         load, origin = (scenario.circuit or {})["year_load"].astype(float), "the mean of the feeder's own yearly shapes"
     else:
@@ -114,7 +127,15 @@ def _load(scenario: Scenario, sources: Sources, sun_was_in_utc: bool) -> tuple[A
         origin = "made up, since --load was not given: every day is one of homes with a peak in the evening"
     if sources.peak_load is not None and load.max() > 0:
         load = load * sources.peak_load / load.max()
-    return load, origin
+    return load, origin, doubts
+
+
+def _dead_readings(load: Array) -> list[str]:
+    """Exports fill a gap with 0, or with the last reading."""
+    is_flat = np.ptp(days := load.reshape(-1, STEPS_A_DAY), axis=1) == 0
+    hours = ((days == 0) | (is_flat & (is_flat.mean() < 0.5))[:, None]).sum() * STEP_S / 3600
+    doubt = f"it is 0 or stands still for {hours:,g} hours, which were taken as true. Leave a missing reading empty"
+    return [doubt] * bool(hours > _LONGEST_DEAD_H)
 
 
 def _as_multiplier(scenario: Scenario, path: Path, series: Series, will_be_scaled: bool) -> tuple[Array, str]:
@@ -129,17 +150,20 @@ def _as_multiplier(scenario: Scenario, path: Path, series: Series, will_be_scale
             f"{path}: has a stray peak on day {series.values.argmax() // STEPS_A_DAY + 1} of the year, far above its "
             "other readings; leave a false reading empty"
         )
-    load, read_as = series.values, "scaled by --peak-load" if will_be_scaled else "as a multiple of the tables' load"
-    if unit := _UNIT.search(series.column):
-        whole = load * (1000 if unit["size"] == "m" else 1) / (series.row_h if unit["energy"] else 1)
-        fixed, moving = (
-            each if unit["kind"] == "va" else complex(each.real) for each in _fixed_and_moving_kva(scenario)
+    rising, falling = (np.mean(sign * np.diff(series.values) > 0) for sign in (1, -1))
+    if max(rising, falling) > 0.2 and min(rising, falling) < 0.01:
+        raise InputError(
+            f"{path}: its values only {'rise' if rising > falling else 'fall'}, as those of a meter's register or "
+            "of a sorted list do; give each interval's own load, in order of time"
         )
+    load, read_as = series.values, "scaled by --peak-load" if will_be_scaled else "as a multiple of the tables' load"
+    if unit := series.unit:
+        whole = load * unit.kw / (series.row_h if unit.is_energy else 1)
+        fixed, moving = (each if unit.is_apparent else complex(each.real) for each in _fixed_and_moving_kva(scenario))
         # The multiplier at which the two add up to the file's value.
         size, along = max(abs(moving), 1e-9), fixed * np.exp(-1j * np.angle(moving))
         load = (np.sqrt((whole**2 - along.imag**2).clip(min=0)) - along.real) / size
-        name = unit["size"].replace("m", "M") + unit["kind"].upper() + unit["energy"]
-        read_as = f"as the whole feeder's {name}" + ", scaled by --peak-load" * will_be_scaled
+        read_as = f"as the whole feeder's {unit.name}" + ", scaled by --peak-load" * will_be_scaled
         if fixed:
             read_as += f", of which {fixed.real:,.0f} kW are fixed loads"
         if below_h := (load < -1e-6).sum() * STEP_S / 3600:
