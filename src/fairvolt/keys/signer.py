@@ -41,8 +41,9 @@ class Signer(NamedTuple):
     ) -> Fact:
         """If it repeats the signed fact that it comes `after`, that one keeps its author, whatever this clock says."""
         first = parts_of(after) if after else None
-        earliest_s = first.byline.signed_s + 1 if first and first.byline and first.bare == fact else 0
-        signed_s = min(max(int(time.time()), earliest_s), LAST_S)
+        # Only just after it, or the first could not take its place once that one's author is revoked.
+        repeat_s = first.byline.signed_s + 1 if first and first.byline and first.bare == fact else 0
+        signed_s = min(repeat_s or int(time.time()), LAST_S)
         parts = Signed(fact, Byline(signed_s, self.badge.encode() if self.badge else b"", name, reason, origin))
         signature = Ed25519PrivateKey.from_private_bytes(self.private_key).sign(parts.statement)
         return parts._replace(signature=signature).fact()

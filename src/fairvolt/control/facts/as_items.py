@@ -2,7 +2,7 @@
 
 import struct
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import lru_cache
 from itertools import chain
 from typing import NamedTuple
@@ -14,6 +14,7 @@ from fairvolt.control.orders.order import needs_signature
 from fairvolt.control.orders.voiding import Voiding
 from fairvolt.control.registry.records import Entry
 from fairvolt.store.items import APART, Item, Key, decoded_items
+from fairvolt.store.table import Table
 from fairvolt.store.writes import Write
 
 _FIRST_HOLDER, _SHELVES, _HOSTS = 0x8000_0000, 2**16, 2**14  # `prepare` refuses more hosts
@@ -33,8 +34,9 @@ class Kept(NamedTuple):
 class FactMeaning:
     """Implements `store.items.Meaning`, for one table."""
 
-    def __init__(self, admits: Callable[[Fact], bool]) -> None:
-        self._admits = admits
+    def __init__(self, admits: Callable[[Fact], bool], may_undo: Callable[[Fact, Fact], bool] | None = None) -> None:
+        self._admits, self._may_undo = admits, may_undo
+        self.table: Table | None = None  # once that has read its disk
         self._voiding = defaultdict[int, Voiding](Voiding)  # by shelf
         self.lives = defaultdict[int, dict[int, Life]](dict)  # of the table's orders, by shelf and subject
 
@@ -45,14 +47,25 @@ class FactMeaning:
         return spares(item, lesser)
 
     def is_void(self, item: Item, shelf: Mapping[Key, Item]) -> bool:
-        voiding = self._voiding.get(item.key.shelf)
-        return voiding is not None and (kept := kept_in(item)) is not None and voiding.voids(kept.fact)
+        if not (voiding := self._voiding.get(item.key.shelf)) or not (kept := kept_in(item)):
+            return False
+        return voiding.voids(kept.fact) or self._is_barred(kept.fact, voiding, shelf)
+
+    def _is_barred(self, fact: Fact, voiding: Voiding, shelf: Mapping[Key, Item]) -> bool:
+        """It counts as void and not as refused, or a peer that has taken it could hold up this host's start."""
+        if not (self.table and self._may_undo and needs_signature(fact)):
+            return False
+        namesakes = facts_in(self.table.under(key_of(fact)).values())
+        undone = [each for each in namesakes if replaces(fact, each)] + voiding.voided_by(
+            fact, facts_in(shelf.values())
+        )
+        return not all(self._may_undo(fact, each) for each in undone)
 
     def voided_by(self, item: Item, shelf: Mapping[Key, Item]) -> list[Key]:
         if not (kept := kept_in(item)) or not needs_signature(kept.fact):
             return []
         voiding = self._voiding[item.key.shelf]
-        void = voiding.voided_by(kept.fact, (each.fact for each in map(kept_in, shelf.values()) if each))
+        void = voiding.voided_by(kept.fact, facts_in(shelf.values()))
         voiding.add(kept.fact)
         if kept.fact.kind == FactKind.ORDER:
             self.lives[item.key.shelf][kept.fact.subject] = life_of(kept.fact)
@@ -60,6 +73,10 @@ class FactMeaning:
             voiding.remove(old)
             self.lives[item.key.shelf].pop(old.subject, None)
         return [_place_of(old, shelf) for old in void]
+
+
+def facts_in(items: Iterable[Item]) -> Iterator[Fact]:
+    return (kept.fact for kept in map(kept_in, items) if kept)
 
 
 def spares(item: Item, lesser: Item) -> bool:

@@ -47,6 +47,10 @@ def admit_all(fact: Fact) -> bool:
     return True
 
 
+def allow_undoing(fact: Fact, held: Fact) -> bool:
+    return True
+
+
 def _latest_of_the_wires(held: Iterable[Fact], zone: int) -> list[Key]:
     dated = sorted((fact.version, fact.key) for fact in held if fact.kind in OF_THE_WIRES and fact.concerns({zone}))
     return [key for _, key in dated[-_FACTS_OF_A_TRANSFER:]]
@@ -56,6 +60,7 @@ class Facts:
     def __init__(self, fleet: Fleet, overhears: bool) -> None:
         self._overhears = overhears
         self.admits: Callable[[Fact], bool] = admit_all  # asked before a row takes one, as for a signature
+        self.may_undo: Callable[[Fact, Fact], bool] = allow_undoing  # and for each order that it would replace or void
         # Given a switch's state, the one held, and whether it comes at first hand: what to take for it, if anything.
         self.vouched: Callable[[Fact, Fact | None, bool], Fact | None] | None = None
         # On a host, its store keeps the facts in place of each controller. It is told a row, and one that it has heard.
@@ -323,7 +328,10 @@ class Facts:
             if not (signed := vouched(fact, held, teller is None)):
                 return False
             fact = signed
-        if not (offer := offer_of(fact)).change_to(holder.holding):
+        if not (change := (offer := offer_of(fact)).change_to(holder.holding)):
+            return False
+        undone = (*change.dropped, holder.facts.get(slot_of(fact))) if needs_signature(fact) else ()
+        if not all(self.may_undo(fact, each) for each in undone if each):
             return False
         self._take(holder, offer)
         self._asking.note_news(row, self._tick)

@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from fairvolt.control.facts.as_items import (
     FactMeaning,
     Kept,
+    facts_in,
     host_of_store,
     is_apart,
     is_for_store,
@@ -16,13 +17,14 @@ from fairvolt.control.facts.as_items import (
     write_in,
 )
 from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, FactKind, is_fact, stored_fact
+from fairvolt.control.facts.gossip import allow_undoing
 from fairvolt.control.facts.host_letters import Binders, pages
 from fairvolt.control.facts.statements import STATED, Notary, Statement, statement_in
 from fairvolt.control.orders.focus import ALWAYS_TOLD, Life
 from fairvolt.control.orders.order import member_named, needs_signature
 from fairvolt.control.registry.records import Entry
 from fairvolt.control.registry.transport import HostMail, MessageType
-from fairvolt.store.items import Item, Key
+from fairvolt.store.items import Key
 from fairvolt.store.replica import Replica
 from fairvolt.store.writes import Write
 
@@ -58,7 +60,7 @@ class HostStore:
         self.replica = Replica(host, cell, boot, meaning, signed, apart)
         self.host, self._notary, self._steps = host, notary, 0
         self.switch_filter, self._switch_changes = SwitchFilter(), set[Key]()
-        self._lives = meaning.lives
+        self._lives, meaning.table = meaning.lives, self.replica.table
         self._wires: set[Key] = set()
         self._opt_outs: dict[int, set[Key]] = defaultdict(set)  # by member
         self._news: list[Fact] = []
@@ -117,7 +119,7 @@ class HostStore:
         return next(iter(self._facts_at([key_of(fact)])), None)
 
     def on_shelf(self, zone: int) -> list[Fact]:
-        return _facts_in(self.replica.table.shelf(zone).values())
+        return [*facts_in(self.replica.table.shelf(zone).values())]
 
     def orders_of(self, zone: int) -> list[Fact]:
         return [*filter(needs_signature, self.on_shelf(zone))]
@@ -222,11 +224,7 @@ class HostStore:
             self._opt_outs[member] = {*unswept, key_of(fact)}
 
     def _facts_at(self, keys: Iterable[Key]) -> list[Fact]:
-        return _facts_in(item for key in keys for item in self.replica.table.under(key).values())
-
-
-def _facts_in(items: Iterable[Item]) -> list[Fact]:
-    return [kept.fact for kept in map(kept_in, items) if kept]
+        return [*facts_in(item for key in keys for item in self.replica.table.under(key).values())]
 
 
 class Keeping:
@@ -234,6 +232,7 @@ class Keeping:
 
     def __init__(self, admits: Callable[[Fact], bool], nonce: int) -> None:
         self.admits = admits  # asked of what comes from other hosts. All of them must answer alike
+        self.may_undo: Callable[[Fact, Fact], bool] = allow_undoing  # as for `Facts`
         self.notary = Notary()
         self.on_start: Callable[[HostStore], None] | None = None  # before any controller is handed a fact
         self.stores: dict[int, HostStore] = {}  # by host
@@ -247,7 +246,11 @@ class Keeping:
     def open(self, host: int, cell: Collection[int], rows: list[Entry]) -> None:
         """For a caller that cannot sign for that host. Its unsigned items stay on its disk until it starts."""
         self._boot = (self._boot + 1) % 2**32
-        self.stores[host] = HostStore(host, cell, self._boot, FactMeaning(self._admits), self.notary, rows)
+        meaning = FactMeaning(self._admits, self._may_undo)
+        self.stores[host] = HostStore(host, cell, self._boot, meaning, self.notary, rows)
+
+    def _may_undo(self, fact: Fact, held: Fact) -> bool:
+        return self.may_undo(fact, held)
 
     def _admits(self, fact: Fact) -> bool:
         if fact.kind in STATED:
