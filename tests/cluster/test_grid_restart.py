@@ -168,7 +168,7 @@ def test_one_that_is_just_outside_it_only_shrinks():
     (grid := restarted()).catch_up(shown)
     kw = grid.step()["cmd_kw"][0]
     assert 0 <= kw < 4
-    assert_mended(kw > 1.7, kw)
+    assert_mended(kw > 1.73, kw)
 
 
 def test_nothing_is_inherited_from_an_old_disk():

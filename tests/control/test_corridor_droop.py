@@ -92,6 +92,13 @@ def test_among_paced_beacons_a_lapse_changes_nothing_unless_the_ratio_pushes_its
         assert bench.hold(v_pu, 2.1, common=0.8, hearing=False)[0] == pytest.approx(expected)
 
 
+@pytest.mark.parametrize(("v_pu", "common"), [(1.01, 0.8), (0.99, -0.8)])
+def test_on_any_other_radio_too_a_ratio_that_pushes_its_bus_away_ends_after_2_s(v_pu, common):
+    bench = Bench()
+    bench.hold(v_pu, 5, common)
+    assert bench.hold(v_pu, 2.1, common, hearing=False)[0] == 0
+
+
 @pytest.mark.parametrize(
     ("v_pu", "common", "way"), [(0.99, 0.8, -1), (0.955, 0.3, 1), (1.02, -1.5, 1), (0.98, 1.5, -1)]
 )

@@ -62,8 +62,11 @@ class Ratios:
         headroom = np.where(kw >= 0, self.headroom_kw[sign], self.headroom_kw[-sign])
         reserve = (abs(kw) - headroom) / np.maximum(self.limit_kw - headroom, 1e-12)
         size = np.where(abs(kw) <= headroom, abs(kw) / np.maximum(headroom, 1e-12), np.minimum(1 + reserve, 2))
-        arrives = (sign * s.cmd_kw + s.rounding_kw >= self.limit_kw) & (kw >= (1 - TOLERANCE) * self.limit_kw)
-        battery = np.where(self.held_by_charge(sign, now_kw) | arrives, 2, np.copysign(size, kw))
+        # A lag never quite arrives, and with no reserve the table leaps from 1 to 2 there. What it lacks still counts.
+        is_lagging = (s.world.inverters("lag_s") > 0) & (sign * s.cmd_kw + s.rounding_kw >= self.limit_kw)
+        arrived = np.minimum(kw / np.maximum(self.limit_kw, 1e-12), 1)
+        size = np.where(is_lagging & (arrived >= 1 - TOLERANCE), np.maximum(size, 1 + arrived), size)
+        battery = np.where(self.held_by_charge(sign, now_kw), 2, np.copysign(size, kw))
 
         share = (s.p_kw + sign * (coming_kw + s.rounding_kw)) / np.maximum(s.sun_kw, 1e-12)
         uncurtailed = np.minimum(s.sun_kw, np.sqrt(np.maximum(s.kva**2 - s.q_kvar**2, 0)))
