@@ -97,7 +97,6 @@ def test_so_does_one_of_a_zone_whose_controllers_are_all_down_meanwhile():
     running = Running(with_events(TABLES, [crash(6.5, [*FIRST_ZONE.ids], 45)]))
     assert running.give("pause", id="crew", for_s=50)["status"] == "acknowledged"
     running.wait(1)
-    running.core.orders.timed_zones = set  # as on the hosts of other zones
     step = running.node.step
     running.node.step = lambda tick, clock_s, measured: step(tick, clock_s - 40, measured)
     running._run.grid.skip_to(470)
@@ -112,6 +111,20 @@ def test_a_host_that_hears_of_a_leap_late_takes_up_a_pause_that_seemed_over():
     state_leap(running.core.keeping.stores[0], FIRST_ZONE.number, Leap(59, 400))
     running.wait(2)
     assert running.idle == [0, 1, 2, 3]
+
+
+def test_a_host_that_had_no_ticks_around_a_leap_does_not_put_off_an_order_that_was_given_after_it():
+    running = Running(TABLES)
+    running.wait(2)
+    step, from_tick = running.node.step, running._run.grid.tick
+    running.node.step = lambda tick, clock_s, measured: step(tick, clock_s - 10, measured)
+    running._run.grid.skip_to(from_tick + 100)
+    running.wait(1)
+    assert running.give("pause", id="crew", for_s=20)["status"] == "acknowledged"
+    running.wait(12)
+    state_leap(running.core.keeping.stores[0], FIRST_ZONE.number, Leap(from_tick - 9, 100), running._run.grid.tick)
+    running.wait(10)
+    assert running.idle == []
 
 
 def test_but_time_that_has_really_passed_counts():

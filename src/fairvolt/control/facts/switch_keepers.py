@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Collection, Iterable, Mapping
+from functools import cache
 from typing import NamedTuple
 
 from fairvolt.control.facts.as_items import Kept
@@ -49,10 +50,9 @@ class _Keeper:
 
     def _take_back(self) -> set[int]:
         """Returns the devices that have lost a state."""
-        self._words.drop_void()
-        for subject in self._words:
+        for subject in sorted(self._words.drop_void()):
             self._save(subject)
-        return self._facts.drop_of_the_wires(self._stands)
+        return self._facts.drop_of_the_wires(cache(self._stands))
 
     def _stands(self, fact: Fact) -> bool:
         """A voucher needs no signature, since it can only speak of a closing that has one."""
@@ -61,7 +61,7 @@ class _Keeper:
         return fact.kind != FactKind.SWITCH or self._counts(fact)
 
     def _counts(self, fact: Fact) -> bool:
-        return self._signatory.author(fact) is not None
+        return (word := word_in(fact)) is not None and self._words.author(word) is not None
 
     def _takes_unsigned(self, fact: Fact) -> bool:
         return True
@@ -81,6 +81,8 @@ class BoxKeeper(_Keeper):
         for fact in [fact for fact in held.values() if fact.kind == FactKind.SWITCH]:
             for each in self._inherited(fact, held.get((FactKind.HEARSAY, fact.subject))):
                 self._words.add(each)
+        for subject in self._words:
+            self._save(subject)
         self.take_back()
 
     def take_back(self) -> None:
@@ -166,28 +168,34 @@ class HostKeeper(_Keeper, SwitchFilter):
         return not self._signs(self._store.host) and (not former or self._store.host in former)
 
     def _read_store(self) -> None:
+        """It saves last, or each start would state every switch's words anew, one by one."""
+        unsaved = set()
         for fact in self._store.take_switch_changes():
             if statement := statement_in(fact):
                 is_own = statement.host == self._store.host
-                for each in words_in(statement.content, fact.subject):
-                    self._take_stored(each, is_own)
-                if is_own and fact.subject != _SIGNS:
-                    self._save(fact.subject)
+                are_news = [self._take_stored(each, is_own) for each in words_in(statement.content, fact.subject)]
+                if any(are_news) or (is_own and fact.subject != _SIGNS):
+                    unsaved.add(fact.subject)
             elif is_signed_state(fact):
-                self._take_stored(fact, is_own=False)
+                if self._take_stored(fact, is_own=False):
+                    unsaved.add(fact.subject)
             elif fact.subject in self._speakers:
                 # Left unsigned, it could pass for an earlier release's after its author's revocation.
                 signed = self._vouched(fact, None, False) or fact._replace(value=SIGNED + fact.value)
                 self._store.file(Kept(signed, is_for_radio=True))
+        for subject in sorted(unsaved):
+            self._save(subject)
 
-    def _take_stored(self, fact: Fact, is_own: bool) -> None:
-        if (is_own or self._counts(fact)) and self._words.add(fact):
-            speakers, author = self._speakers.get(fact.subject, _NOBODY), self._signatory.author(fact)
-            if author in speakers.former and author not in speakers.present:  # a drained host is revoked as a rule
-                self._sign_too(fact)
-            self._save(fact.subject)
-            if self.is_displaced(fact):
-                self._store.announce([fact])
+    def _take_stored(self, fact: Fact, is_own: bool) -> bool:
+        """Whether it is news."""
+        if fact in self._words or not ((is_own or self._counts(fact)) and self._words.add(fact)):
+            return False
+        speakers, author = self._speakers.get(fact.subject, _NOBODY), self._signatory.author(fact)
+        if author in speakers.former and author not in speakers.present:  # a drained host is revoked as a rule
+            self._sign_too(fact)
+        if self.is_displaced(fact):
+            self._store.announce([fact])
+        return True
 
     def _sign_too(self, fact: Fact) -> None:
         self._words.add(signed := self._signatory.signed(bare(fact)))
@@ -195,11 +203,11 @@ class HostKeeper(_Keeper, SwitchFilter):
         self._save(fact.subject)
 
     def _counts(self, fact: Fact) -> bool:
-        if (author := self._signatory.author(fact)) is None or not (word := word_in(fact)):
+        if not (word := word_in(fact)) or (author := self._words.author(word)) is None:
             return False
         speakers = self._speakers.get(fact.subject)  # with no map of that switch, its controllers only relay the state
         is_speaker = not speakers or author in speakers.present or author in speakers.former
-        return is_speaker or word.grade == Grade.PERSON or word.fact() in self._words.on(fact.subject)
+        return is_speaker or word.grade == Grade.PERSON or word.fact() in self._words
 
     def _takes_unsigned(self, fact: Fact) -> bool:
         """Only while a host that may speak of that switch has never signed."""

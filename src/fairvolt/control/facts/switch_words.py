@@ -6,11 +6,12 @@ The word lies in the fact's value, which still ends in the state. So an earlier 
 
 import struct
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from enum import IntEnum
 from typing import NamedTuple, Protocol
 
 from fairvolt.control.facts.fact import Fact, FactKind, decoded
+from fairvolt.control.orders.signatures import SIGNATURE_BYTES
 
 ANY_MACHINE = 2**32 - 1  # as a teller
 SIGNED = b"\xff"  # begins the value, which so outranks any unsigned one of its version
@@ -74,7 +75,7 @@ class Signatory(Protocol):
         """The teller of what any machine could have made up."""
 
     def author(self, fact: Fact) -> int | None:
-        """None unless it is rightly signed, and no revocation has ended it."""
+        """None unless it is rightly signed, and no revocation has ended the words of its badge or its teller."""
 
 
 class _Slot(NamedTuple):
@@ -93,31 +94,52 @@ class Words:
     def __iter__(self) -> Iterator[int]:
         return iter([*self._words])
 
+    def __contains__(self, fact: Fact) -> bool:
+        return fact in self._words.get(fact.subject, {}).values()
+
     def on(self, subject: int) -> list[Fact]:
         return sorted(self._words.get(subject, {}).values())
 
     def encode(self, subject: int) -> bytes:
-        return b"".join(map(Fact.encode, self.on(subject)))
+        """Those that a note has room for. The latest state is also saved as a fact of its own."""
+        self._make_room(words := {**self._words.get(subject, {})}, _whole_bytes)
+        return b"".join(map(Fact.encode, sorted(words.values())))
+
+    def author(self, word: Word) -> int | None:
+        """The signature of a word that it holds is not checked again."""
+        fact = word.fact()
+        held = (slot.author for slot, own in self._words.get(fact.subject, {}).items() if own == fact)
+        return author if (author := next(held, None)) is not None else self._author(fact)
 
     def add(self, fact: Fact) -> bool:
         """Whether that is news."""
-        if (author := self._author(fact)) is None or not (word := word_in(fact)):
+        if not (word := word_in(fact)) or (author := self.author(word)) is None:
             return False
         fact, own = word.fact(), self._words.setdefault(fact.subject, {})
         if (held := own.get(slot := _Slot(author, word.grade == Grade.HEARSAY, fact.zones[0]))) and held >= fact:
             return False
         own[slot] = fact
-        self._make_room(own)
+        self._make_room(own, _bytes_without_zones)
         return slot in own
 
-    def drop_void(self) -> None:
-        for own in self._words.values():
-            for slot in [slot for slot, fact in own.items() if self._author(fact) is None]:
-                del own[slot]
+    def drop_void(self) -> set[int]:
+        """Returns the subjects that have lost any. It checks one word from each source."""
+        is_void, subjects = dict[bytes, bool](), set()
+        for subject, own in self._words.items():
+            for slot, fact in [*own.items()]:
+                if (source := _source_of(fact, slot.is_hearsay)) not in is_void:
+                    is_void[source] = self._author(fact) is None
+                if is_void[source]:
+                    del own[slot]
+                    subjects.add(subject)
+        return subjects
 
-    def _make_room(self, words: dict[_Slot, Fact]) -> None:
+    def _make_room(self, words: dict[_Slot, Fact], size: Callable[[Fact], int]) -> None:
         """A thief crowds out only its own. This machine's go last, since all the other authors may be revoked."""
-        while (taken := _bytes_by_author(words)).total() > _ROOM_BYTES:
+        while sum(map(size, words.values())) > _ROOM_BYTES:
+            taken = Counter[int]()
+            for slot, fact in words.items():
+                taken[slot.author] += size(fact)
             worth = {
                 slot: (taken[slot.author] <= _SHARE_BYTES, slot.author == self._machine, not slot.is_hearsay, fact)
                 for slot, fact in words.items()
@@ -129,8 +151,16 @@ def words_in(content: bytes, subject: int) -> Iterable[Fact]:
     return (fact for fact in decoded(content) if fact.key == (FactKind.SWITCH, subject))
 
 
-def _bytes_by_author(words: dict[_Slot, Fact]) -> Counter[int]:
-    taken = Counter[int]()
-    for slot, fact in words.items():
-        taken[slot.author] += len(fact.encode())
-    return taken
+def _source_of(word: Fact, is_hearsay: bool) -> bytes:
+    """Its teller, if it has one, and its author's badge. Revocations go by these alone."""
+    proof_at = _HEAD.size + _TELLER.size * is_hearsay
+    return word.value[_HEAD.size : proof_at] + word.value[proof_at + SIGNATURE_BYTES : -1]
+
+
+def _whole_bytes(word: Fact) -> int:
+    return len(word.encode())
+
+
+def _bytes_without_zones(word: Fact) -> int:
+    """Or a switch of many zones would leave no room for the latest word."""
+    return _whole_bytes(word._replace(zones=()))

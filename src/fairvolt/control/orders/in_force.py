@@ -21,7 +21,7 @@ from fairvolt.control.orders.bounds import has_sound_terms
 from fairvolt.control.orders.box_doubts import BoxDoubts
 from fairvolt.control.orders.clock_vote import voted_lead_s
 from fairvolt.control.orders.doubts import Doubts, Place, Review, RowFlags
-from fairvolt.control.orders.leaps import Leaps
+from fairvolt.control.orders.leaps import ALL_ZONES, Leaps
 from fairvolt.control.orders.limits_in_force import Limits
 from fairvolt.control.orders.order import Order, OrderKind, needs_signature, order_in
 from fairvolt.control.orders.restraints import PRESUMED, is_idle, presumed_orders
@@ -101,25 +101,23 @@ class Orders:
     def note_leaps(self, statements: Iterable[Statement], are_all: bool) -> None:
         if zones := self.leaps.take(statements, are_all):
 
+            def is_put_off(order: Order | None) -> bool:
+                return bool(order and order.length_ticks and (ALL_ZONES in zones or order.zone in zones))
+
             @cache
             def may_bind(holding: Holding) -> bool:  # also by an order that seemed spent, and so has no end tick
-                return any(fact.zones[0] in zones for fact in holding.binding.values())
+                return any(is_put_off(order_in(fact)) for fact in holding.binding.values())
 
             timed = [
                 device
                 for device, ends in self._end_ticks.items()
-                if may_bind(self._facts.holding(device)) or any(each.zone in zones for each in ends)
+                if may_bind(self._facts.holding(device)) or any(map(is_put_off, ends))
             ]
             self.note_news(timed)
             for device in timed:
                 del self._end_ticks[device]
             self._timings += 1
             self.export_limits.time_anew()
-
-    def timed_zones(self) -> set[int]:
-        """The zones with an order in force, or a limit, that has an end or a later beginning."""
-        orders = {*self.export_limits.held(), *(order for own in self._in_force.values() for order in own)}
-        return {order.zone for order in orders if order.length_ticks or order.delay_ticks}
 
     def start(self, devices: Collection[int]) -> None:
         for device in devices if self._end_ticks or self._zones else ():

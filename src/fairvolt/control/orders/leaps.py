@@ -11,21 +11,21 @@ from functools import lru_cache
 from itertools import pairwise
 from typing import TYPE_CHECKING, NamedTuple
 
-from fairvolt.control.facts.as_items import kept_in
-from fairvolt.control.facts.fact import FactKind
+from fairvolt.control.facts.fact import NO_ZONE, FactKind
 from fairvolt.control.facts.statements import Statement
-from fairvolt.control.orders.order import Order, order_in
+from fairvolt.control.orders.order import Order
 from fairvolt.units import TICK_S, TICKS_PER_S
 
 if TYPE_CHECKING:  # it would load Numba into every operator's command
     from fairvolt.control.facts.keeping import HostStore
 
 LEAST_LEAP_S = 3.0  # a grid process makes good a smaller lag tick by tick
+ALL_ZONES = NO_ZONE  # as the subject of a statement
 _SLACK_TICKS = 10  # by which hosts may differ on one leap
 _DRIFT = 0.001  # between two machines' clocks, at most
 _SETTLING_STEPS = 10  # the first ticks that a host reads may have waited for it
 _MOST_GAPS = 32
-_MOST_LEAPS = 16  # of a zone, by one host
+_MOST_LEAPS = 16  # by one host
 _LEAP = struct.Struct("<II")
 
 
@@ -62,7 +62,7 @@ class LeapWatch:
 
 
 class Leaps:
-    """The leaps of each zone. Each host states those that it has seen, for any host that restarts."""
+    """Each host states the leaps that it has seen, for any host that has missed them. 0.4.0 did so zone by zone."""
 
     def __init__(self) -> None:
         self._by_zone: dict[int, frozenset[_Sighting]] = {}
@@ -99,26 +99,21 @@ class Leaps:
         """Unless those `are_all` that stand, they add to the leaps that it has. Returns the zones with news."""
         stated = {zone: frozenset[_Sighting]() for zone in self._by_zone} if are_all else {}
         for each in statements:
-            known = stated.get(each.subject, frozenset() if are_all else self._by_zone.get(each.subject, frozenset()))
+            known = stated.get(each.subject, frozenset() if are_all else self._stated(each.subject))
             stated[each.subject] = known.union(self._believed(each))
-        changed = {zone for zone, sightings in stated.items() if _placed(sightings) != self.of(zone)}
+        changed = {zone for zone, own in stated.items() if _placed(own) != _placed(self._stated(zone))}
         self._by_zone |= stated
         return changed
 
     def ticks_since(self, order: Order) -> int:
         return ticks_since(order, self.of(order.zone))
 
-    def zones_awaiting(self, store: "HostStore", tick: int) -> set[int]:
-        """The zones with an order that begins or ends after that tick. Their own hosts may all be down."""
-        orders = (order_in(kept.fact) for kept in map(kept_in, store.replica.table) if kept)
-        return {
-            order.zone
-            for order in orders
-            if order and max(order.until_s or 0, order.begins_s) * TICKS_PER_S + self.ticks_since(order) > tick
-        }
-
     def of(self, zone: int) -> frozenset[Leap]:
-        return _placed(self._by_zone.get(zone, frozenset()))
+        common, own = self._stated(ALL_ZONES), self._stated(zone)
+        return _placed(common | own if own else common)
+
+    def _stated(self, zone: int) -> frozenset[_Sighting]:
+        return self._by_zone.get(zone, frozenset())
 
 
 def ticks_since(order: Order, leaps: frozenset[Leap]) -> int:
