@@ -66,12 +66,15 @@ class Judge:
     def _is_settled(self, began, end):
         return not any(first <= end and began <= last for first, last in self._unsettled)
 
-    def _asked_for(self, t):
-        """The limit, and the controls that set it. In each mode the latest wins, or else the default."""
-        shares = next((each["shares"] for each in reversed(self._of["default"]) if each["t"] <= t), {})
+    def _asked_for(self, t, known=math.inf):
+        """The limit, and the controls that set it, by the lists of `known`. In each mode the latest wins."""
+        known = min(t, known)
+        shares = next((each["shares"] for each in reversed(self._of["default"]) if each["t"] <= known), {})
         winners = {}
         for mode in {mode for each in self._controls.values() for mode in each["shares"]}:
-            running = [each for each in self._controls.values() if mode in each["shares"] and self._runs(each, t)]
+            running = [
+                each for each in self._controls.values() if mode in each["shares"] and self._runs(each, t, known)
+            ]
             if running:
                 winners[mode] = max(
                     running, key=lambda each: (each["created"], -each["shares"][mode], -each["control"])
@@ -79,8 +82,8 @@ class Judge:
         shares = shares | {mode: each["shares"][mode] for mode, each in winners.items()}
         return min(shares.values(), default=None), [*winners.values()]
 
-    def _runs(self, control, t):
-        return max(control["start"], control["t"]) <= t < min(control["end"], self._cancel_s(control))
+    def _runs(self, control, t, known):
+        return control["start"] <= t < control["end"] and control["t"] <= known < self._cancel_s(control)
 
     def _cancel_s(self, control):
         return self._cancelled.get(control["control"], math.inf)
@@ -94,9 +97,9 @@ class Judge:
         has_ended = min([last + limit["for_s"], *(each["t"] for each in resumes if each["is_sure"])])
         return (first, has_ended), (last, may_end if limit["is_sure"] else -math.inf)
 
-    def _possible(self, t):
+    def _possible(self, t, known):
         """A limit that began after the running controls holds until the next control or limit begins."""
-        share, winners = self._asked_for(t)
+        share, winners = self._asked_for(t, known)
         since = max((max(each["start"], each["created"]) for each in winners), default=-math.inf)
         spans = [(each, *self._spans(each, t)) for each in self._of["limit"]]
         starts = [max(e["start"], e["created"]) for e in self._controls.values() if e["t"] < t]
@@ -114,9 +117,9 @@ class Judge:
             e["began"] < t and began < e["t"] for e in self._faults("host")
         ):
             moments = [began - EDGE_S + step / 2 for step in range(round(2 * (t - began + 2 * EDGE_S)) + 1)]
-            possible = set().union(*map(self._possible, moments))
+            possible = set().union(*(self._possible(at, known=t) for at in moments))
             claim = "a PV system keeps to the limit of the schedule"
-            if possible.isdisjoint(self._asked_for(at)[0] for at in moments):
+            if possible.isdisjoint(self._asked_for(at, t)[0] for at in moments):
                 claim = "a PV system keeps to a later limit of a person or the master"
             for name, (share, _) in line["seen"].items():
                 self._expect(claim, share in possible, f"{name} has {share} at {t:.1f}, and not one of {possible}")

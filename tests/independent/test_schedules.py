@@ -39,6 +39,16 @@ def test_a_slow_look_that_may_have_come_before_a_start_neither_refutes_nor_excus
     assert claims((9.9, 15), (13, 13.1)) == ["a control has started only if it is in force"]
 
 
+@pytest.mark.parametrize(("share", "is_true"), [(0.3, True), (0.7, False)])
+def test_a_limit_may_begin_a_moment_early_only_by_the_schedule_as_it_was_at_the_look(share, is_true):
+    lines = [{"kind": "facts", "t": 0, "polls_s": {"gateway0": 2}}, {"kind": "cancel", "t": 100, "control": 1}]
+    for number, own, t in ((1, 0.3, 1), (2, 0.7, 100)):
+        times = {"t": t, "created": t, "start": 100, "end": 200}
+        lines.append({"kind": "control", "control": number, "shares": {"gen": own}, **times})
+    lines.append({"kind": "roofs", "began": 99.8, "t": 99.9, "seen": {"roof": (share, False)}})
+    assert (Judge(lines).untrue == []) == is_true
+
+
 @pytest.mark.parametrize(
     ("doctored", "claim"),
     [
