@@ -172,6 +172,9 @@ class History:
                     seen_s = max(self.in_force_s.get(share, 0), gateway.frozen_until_s)
                     assert mrid in winners and seen_s > world.now_s - EDGE_S, "it is not in force"
                 assert response != CANCELLED or mrid in self.cancelled
+                assert response != Response.SUPERSEDED or any(
+                    mrid == each.mrid for program in gateway.schedule.programs for each in program.controls
+                )
                 assert response != COMPLETED or STARTED in gateway.told(mrid)
 
 
@@ -298,6 +301,16 @@ def test_a_running_gateway_lifts_no_limit_that_the_figures_do_not_show(world, is
     world.run(115 - ahead_s)
     world.limit(PERSON, "emergency", 0, for_s=300)
     assert shares_over(world, 295) == [0] and shares_over(world, 20) == [0, 0.9]
+
+
+@pytest.mark.parametrize(("left_s", "last"), [(2, COMPLETED), (10, CANCELLED)])
+def test_a_control_that_leaves_its_list_near_its_end_is_not_superseded(world, left_s, last):
+    world.add("brief", 0.4, 0, 60)
+    gateway = Gateway(world, "first")
+    world.run(60 - left_s)
+    del world.controls[1]["brief"]
+    world.run(20)
+    assert gateway.told("brief") == [RECEIVED, STARTED, last]
 
 
 def test_the_orders_of_0_4_0_are_its_own_only_if_its_key_has_signed_them(world):

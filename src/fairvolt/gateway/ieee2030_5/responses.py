@@ -30,6 +30,7 @@ class Account:
     control: Control
     zones: set[str]
     is_running: bool = False  # it was seen in force, and not since to have given way
+    is_running_out: bool = False  # it has left its list so near its end that the server may take it for over
     said: set[Response] = field(default_factory=set)
     unsent: deque[tuple[Response, float]] = field(default_factory=deque)  # each with when it became true
 
@@ -52,11 +53,13 @@ class Accounts:
         for mrid, account in [*self.by_mrid.items()]:
             control = account.control
             if mrid in listed:
-                account.control, account.zones = listed[mrid].control, listed[mrid].zones
+                account.control, account.zones, account.is_running_out = listed[mrid].control, listed[mrid].zones, False
             elif now_s > control.end_s + _REMEMBERED_S:
                 del self.by_mrid[mrid]
-            elif now_s < control.end_s - SAME_S and control.standing == Standing.SCHEDULED:
+            elif control.standing == Standing.SCHEDULED and now_s < control.end_s - SAME_S:
                 account.control = control._replace(standing=Standing.CANCELLED)  # by taking it off the list
+            elif control.standing == Standing.SCHEDULED:
+                account.is_running_out = True
         self.by_mrid = listed | self.by_mrid
 
     def update(self, schedule: Schedule, agreements: Mapping[str, Agreement], now_s: float) -> None:
@@ -86,7 +89,7 @@ def _responses_to(
         return [Response.NOT_APPLICABLE]
     if not control.is_supported:
         return [Response.NOT_SUPPORTED]
-    if not account.zones <= agreements.keys():
+    if account.is_running_out or not account.zones <= agreements.keys():
         return []
     if pieces is None:
         is_over = all(agreements[zone].is_clean for zone in account.zones)
