@@ -1,14 +1,17 @@
-"""Places where a new device cannot be installed as described."""
+"""Where a new device is installed, and where it cannot be as described."""
 
 import numpy as np
 import pytest
+from rigs.grids.member_feeders import feeder, ganged, with_devices_only
 from rigs.grids.switched_grids import two_feeders
 
 from fairvolt.cluster.grid_process.description import read_description
 from fairvolt.cluster.grid_process.newcomers import plan
 from fairvolt.errors import InputError
 from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.write import write_scenario
 
 FEEDER = """
@@ -22,10 +25,14 @@ calcvoltagebases
 """
 
 
-def refusals(scenario, **places):
+def planned(scenario, **places):
     roof = {"kind": "solar", "kva": 6, "kw": 5, "ramp_kw_s": 2}
     described = [read_description(roof | place | {"device": name}) for name, place in places.items()]
-    return plan(scenario, np.zeros(len(scenario.devices), int), [], range(100, 200), described)[1]
+    return plan(scenario, np.zeros(len(scenario.devices), int), [], range(100, 200), described)
+
+
+def refusals(scenario, **places):
+    return planned(scenario, **places)[1]
 
 
 @pytest.fixture
@@ -53,3 +60,11 @@ def test_a_device_cannot_be_tied_to_the_zone_that_a_transfer_lends_its_section()
     scenario.buses.parent[5] = 0  # one substation
     refused = refusals(scenario, lent={"bus": "b4", "zone": other}, own={"bus": "b4", "zone": own}, none={"bus": "b4"})
     assert refused.keys() == {"lent"} and f"in zone {own!r}" in refused["lent"]
+
+
+def test_a_device_joins_its_own_phase_even_across_a_regulator():
+    scenario = with_regulators(feeder(((ganged, "reg", 4),)), "own")
+    names = scenario.buses.name[scenario.devices.bus]
+    scenario = with_devices_only([name >= "p5" or name.endswith(".1") for name in names], scenario)
+    (line,), _ = planned(scenario, barn={"bus": "p2.2"})
+    assert scenario.zones[with_device(scenario, Join.decode(line)).devices.zone[-1]] == "B"

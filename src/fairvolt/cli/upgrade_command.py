@@ -1,9 +1,14 @@
 """fairvolt upgrade"""
 
 import argparse
+import importlib
+from contextlib import suppress
 from pathlib import Path
 
 from fairvolt.errors import InputError
+
+# Only the kernels of imported modules are compiled.
+_WILL_RUN = "fairvolt.host.serve", "fairvolt.cluster.grid_process.serve", "fairvolt.audit.rolling.sealing"
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -16,6 +21,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
+    from fairvolt.control.rules import find_rule
     from fairvolt.host.upgrade import hosts_data, upgrade_data
     from fairvolt.precompile import precompile
     from fairvolt.wire.folder import ClusterFolder
@@ -29,6 +35,10 @@ def main(args: argparse.Namespace) -> int:
         print(f"host-{host}: {held}, {found.converted:,} rows converted")
         if not found.was_whole:
             print("  Its file was damaged and is set aside. The host gets what it lacks from the others.")
+    for module in _WILL_RUN:
+        importlib.import_module(module)
+    with suppress(InputError):  # a grid process's machine need not have a user's own rule
+        find_rule(folder.plan()["control"], folder.path)
     precompile()
     if not folder.public_key():
         print("This cluster takes no orders yet: see `fairvolt allow-orders --help`.")

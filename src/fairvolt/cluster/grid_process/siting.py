@@ -111,8 +111,12 @@ class Siting:
 def _nearest_alike(scenario: Scenario, eligible: Array) -> Array:
     """The nearest device for each bus.
 
-    A newcomer follows it from zone to zone, so a switch or regulator counts as far.
+    A newcomer follows it from zone to zone, so a switch or regulator counts as far. Another phase is further still.
     """
     parent, ohm = scenario.buses.parent, np.hypot(scenario.buses.r_ohm, scenario.buses.x_ohm)
     parts = [segment_heads(scenario), *([] if scenario.circuit is None else [regulators_feeding(scenario)])]
-    return nearest_by(scenario, eligible, ohm + ohm.sum() * sum(part != part[parent] for part in parts))
+    length = ohm + ohm.sum() * sum(part != part[parent] for part in parts)
+    if scenario.circuit is not None:  # its phases meet at the source
+        phase = scenario.buses.feeder
+        length += length.sum() * ((parent[parent] < 0) & (phase != phase[parent]))
+    return nearest_by(scenario, eligible, length)
