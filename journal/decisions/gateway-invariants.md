@@ -37,7 +37,7 @@ A zone is looked at when its figures show another limit, so a voided order is ba
 
 - A default applies to each mode that has no control, so a control in another mode does not lift it.
 - A new control still lifts a person's earlier limit, as the manual has always said. Otherwise one forgotten limit would shut the utility out for good. Within 2 s the stricter holds.
-- A limit that no PV system can follow is not confirmed. One that only some cannot follow is, or a single box that only watches would fail every control.
+- A limit is not confirmed if an engaged PV system cannot follow or store it, or if none is engaged. A box that only watches fails no control. At first one roof that followed was enough, which was wrong.
 - A 404 is believed of a list only if its link says that it is empty, since controls run out by themselves. A default does not, so there it is believed after 5 s.
 
 ## A control that another interrupts
@@ -45,12 +45,25 @@ A zone is looked at when its figures show another limit, so a voided order is ba
 Its rest used to have an order of its own, given ahead. If a person's limit began before that while no gateway ran, the order lifted it.
 Now the first order lasts to the control's end and lies beneath the other's, if it begins 10 s or more before that one. The model passed 700 histories, and real hosts kept the person's limit across a gateway's restart.
 
-Still open: a control that is first ordered while the other runs, or just before. Two ways were weighed, and neither was built.
+Still open: a control that is first ordered while the other runs, or just before. Its rest is ordered ahead, and lifts a person's limit that no gateway has seen in time.
 
 | option | why not |
 |---|---|
 | Give it first, and then the running one again | A gateway that dies between the two has lifted the utility's stricter limit |
-| Date it before the running one | The record and the audit rank a limit by when it was given |
+| Give it as a standing limit, which lies beneath all others | A standing limit has no end, and hosts refuse one that has |
+| Date it before the running one | Tried in virtual time: see below |
+| **Look every second for the 30 s before the rest begins** | Taken. It needs a running gateway, and misses a limit that comes after the last look |
+
+[The patch](a-control-dated-beneath-another.patch) dates the order 1.5 s before the running one, once its control has begun. In 400 histories two controls overlapped, the gateway died at a random time, and a person then gave a limit of 0.
+
+| the person's limit was lifted | today | with the patch |
+|---|---|---|
+| the gateway outlived the control's start by 5 s | 295 of 295 | 22 of 295 |
+| it did not | 105 of 105 | 102 of 105 |
+
+It gave 1,012 orders for 800, and passed 102 histories of the model. It is not taken, for two reasons.
+The record would get an order at a time that a rolling audit has already judged, and a restore would take it for one that the backup holds. And no dating helps once the gateway is dead before the control begins.
+The whole cure is a limit that ranks by one time and begins at another, which changes the signed format.
 
 ## Tried on real processes
 
