@@ -48,7 +48,8 @@ class Table:
 
     def replacing(self, item: Item) -> dict[Key, Item]:
         """That very item, or those that have taken its place."""
-        return {place: held for place, held in self.under(item.key).items() if self._replaces(held, item)}
+        under = self.under(item.key)
+        return under and {place: held for place, held in under.items() if self._replaces(held, item)}
 
     def shared_keys(self, shelf: int) -> Collection[Key]:
         """Those that have had several items at once."""

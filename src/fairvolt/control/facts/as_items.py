@@ -49,13 +49,13 @@ class FactMeaning:
     def is_void(self, item: Item, shelf: Mapping[Key, Item]) -> bool:
         if not (voiding := self._voiding.get(item.key.shelf)) or not (kept := kept_in(item)):
             return False
-        return voiding.voids(kept.fact) or self._is_barred(kept.fact, voiding, shelf)
+        return voiding.voids(kept.fact) or self._is_barred(kept.fact, item.key, voiding, shelf)
 
-    def _is_barred(self, fact: Fact, voiding: Voiding, shelf: Mapping[Key, Item]) -> bool:
+    def _is_barred(self, fact: Fact, key: Key, voiding: Voiding, shelf: Mapping[Key, Item]) -> bool:
         """It counts as void and not as refused, or a peer that has taken it could hold up this host's start."""
         if not (self.table and self._may_undo and needs_signature(fact)):
             return False
-        namesakes = facts_in(self.table.under(key_of(fact)).values())
+        namesakes = facts_in(self.table.under(key).values())
         undone = [each for each in namesakes if replaces(fact, each)] + voiding.voided_by(
             fact, facts_in(shelf.values())
         )
@@ -80,7 +80,8 @@ def facts_in(items: Iterable[Item]) -> Iterator[Fact]:
 
 
 def spares(item: Item, lesser: Item) -> bool:
-    if item.key.kind != FactKind.ORDER or not ((kept := kept_in(item)) and (other := kept_in(lesser))):
+    is_one_fact = item.stamp == lesser.stamp and item.value[:-1] == lesser.value[:-1]
+    if is_one_fact or item.key.kind != FactKind.ORDER or not ((kept := kept_in(item)) and (other := kept_in(lesser))):
         return False
     return kept.fact.key != other.fact.key or (kept.fact > other.fact and not replaces(kept.fact, other.fact))
 

@@ -115,8 +115,8 @@ class Holding:
 
     def _add(self, fact: Fact) -> None:
         self.facts[key := slot_of(fact)] = fact
-        if key != fact.key:
-            self._timed[fact.key] = (*self._timed.get(fact.key, ()), fact)
+        if key != (own := fact.key):
+            self._timed[own] = (*self._timed.get(own, ()), fact)
         self._count(fact)
         self.voiding.add(fact)
         if not needs_signature(fact):
@@ -184,10 +184,11 @@ class Offer:
         taken, dropped = dict[Key, Fact](), dict[Key, Fact]()
         namesakes = dict[Key, list[Fact]]()  # of those taken, by key
         for fact in sorted(self.facts, key=_sweeps_first):
-            earlier = [each for each in holding.under(fact.key) if slot_of(each) not in dropped]
-            if any(replaces(each, fact) for each in earlier) or voiding.voids(fact):
+            key = fact.key
+            earlier = [each for each in holding.under(key) if slot_of(each) not in dropped]
+            if (earlier and any(replaces(each, fact) for each in earlier)) or voiding.voids(fact):
                 continue
-            replaced = (old for old in (*earlier, *namesakes.setdefault(fact.key, [])) if replaces(fact, old))
+            replaced = [old for old in (*earlier, *namesakes.setdefault(key, [])) if replaces(fact, old)]
             kept = chain(taken.values(), (each for key, each in held.items() if key not in taken))
             for old in (*voiding.voided_by(fact, kept), *replaced):
                 voiding.remove(old)
@@ -196,7 +197,7 @@ class Offer:
             voiding.add(fact)
             taken[slot := slot_of(fact)] = fact
             dropped.pop(slot, None)
-            namesakes[fact.key].append(fact)
+            namesakes[key].append(fact)
         if not (new := [*taken.values()]):
             return None
         after, rewires = holding.changed(new, dropped.values()), not all(map(needs_signature, new))

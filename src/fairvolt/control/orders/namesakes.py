@@ -4,6 +4,7 @@ journal/decisions/namesakes.md
 """
 
 import math
+from functools import lru_cache
 
 from fairvolt.control.facts.fact import Fact, FactKind, Key
 from fairvolt.control.orders.order import Order, OrderKind, order_in
@@ -14,11 +15,12 @@ _ORDER = FactKind.ORDER.value
 
 def replaces(fact: Fact, other: Fact) -> bool:
     """Whether a holder of the first has no use for the other. It is a partial order, so facts merge in any order."""
-    if fact.key != other.key or fact < other:
-        return False
+    if fact <= other or fact.key != other.key:
+        return fact == other
     return not (own_s := _most_s(fact)) or own_s >= _most_s(other)
 
 
+@lru_cache(maxsize=2**15)
 def slot_of(fact: Fact) -> Key:
     """Of two facts with one slot, the greater replaces the other. It is the fact's key, unless that has an end."""
     return (_ORDER, fact.key[1] + most_s) if (most_s := _most_s(fact)) else fact.key
