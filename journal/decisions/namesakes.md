@@ -23,6 +23,16 @@ Those were rejected by reading.
 **Cost.** A machine of an earlier release keeps only the greater of two namesakes. Its digests then differ from its neighbors' until the order ends or it is upgraded. That takes a crafted order, or two givers who sign one timed id at once with lengths that round to different seconds.
 The desk still refuses a personal key's namesake of an order that it holds, for the sake of such machines.
 
+With 3,000 timed orders in one zone, and without the check of signatures, on one busy core (best of five):
+
+| ms | before | as first written | now |
+|---|---|---|---|
+| a controller is offered all | 29 | 54 | 37 |
+| a store files them | 41 | 75 | 74 |
+| a store reads them from its disk | 58 | 71 | 71 |
+
+**Wrong turn.** `status` lost the author of every timed order, since it asked for the slot of an unsigned fact, which cannot be read. Only a test of an upgrade noticed.
+
 **Left.** `orders` lists only the later of two timed namesakes with the same terms. One `resume` ends both.
 
-**Tests.** `tests/orders/test_namesakes.py` holds a box's holder and a host's store to a model, in any order of delivery and through restarts and a handover.
+**Tests.** `tests/orders/test_namesakes.py` holds a box's holder and a host's store to a model, in any order of delivery and through restarts and a handover. Seeds 1,000 to 5,999 passed too.

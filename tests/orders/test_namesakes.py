@@ -11,6 +11,8 @@ from fairvolt.control.facts.holder import Holder
 from fairvolt.control.facts.holding import Offer
 from fairvolt.control.facts.keeping import HostStore, carried_to
 from fairvolt.control.facts.statements import Notary
+from fairvolt.control.orders.leaps import Leap, ticks_since
+from fairvolt.control.orders.namesakes import replaces
 from fairvolt.control.orders.order import Order, OrderKind, Sweep, order_in, packed
 from fairvolt.control.orders.signatures import signed
 from fairvolt.errors import InputError
@@ -174,3 +176,14 @@ def test_a_handover_brings_the_namesakes_of_all_its_sources(tmp_path):
             merge_into(path, filter(None, (carried_to(0, row) for row in disk.values())))
         store = HostStore(0, [0], 0, FactMeaning(bool), Notary(), read_store(path).entries)
         assert {*store.on_shelf(0)} == on_a_box(facts, dice)
+
+
+def test_no_namesake_that_replaces_a_pause_ends_sooner_through_a_leap():
+    dice = random.Random(0)
+    for _ in range(500):
+        leaps = frozenset(Leap(dice.randrange(3000), dice.randrange(30, 2000)) for _ in range(dice.randrange(3)))
+        pause = Order(0, 7, OrderKind.PAUSE, 0, dice.randrange(100), 1000)
+        later = pause._replace(given_s=pause.given_s + dice.randrange(400))
+        assert replaces(*(signed(each.fact(), KEY) for each in (later, pause)))
+        first, second = (each.until_s + ticks_since(each, leaps) / 10 for each in (pause, later))
+        assert second >= first - 0.01

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from fairvolt.control.facts.fact import NO_ZONE, FactKind
 from fairvolt.control.facts.statements import Statement
-from fairvolt.control.orders.order import Order
+from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.units import TICK_S, TICKS_PER_S
 
 if TYPE_CHECKING:  # it would load Numba into every operator's command
@@ -119,7 +119,8 @@ class Leaps:
 def ticks_since(order: Order, leaps: frozenset[Leap]) -> int:
     """The ticks that were leapt over since the order was given. An end goes by the order that it ends."""
     given_s = order.former_times[0] if order.former_times else order.given_s
-    return _leapt_ticks(leaps, given_s * TICKS_PER_S) if leaps else 0
+    # Dated within a leap, it gets the rest of that. Or it could replace a namesake, and yet end sooner.
+    return _leapt_ticks(leaps, given_s * TICKS_PER_S, order.kind != OrderKind.LIMIT) if leaps else 0
 
 
 def state_leap(store: "HostStore", zone: int, leap: Leap, by_tick: int = 0) -> None:
@@ -155,10 +156,10 @@ def _placed(sightings: frozenset[_Sighting]) -> frozenset[Leap]:
 
 
 @lru_cache(maxsize=1024)
-def _leapt_ticks(leaps: frozenset[Leap], since_tick: int) -> int:
+def _leapt_ticks(leaps: frozenset[Leap], since_tick: int, counts_a_part: bool = False) -> int:
     """Hosts see the same leap a few ticks apart. This counts each tick that any host has seen leapt, and only once."""
     ticks, counted_to = 0, since_tick
-    for leap in sorted(leap for leap in leaps if leap.from_tick >= since_tick):
+    for leap in sorted(leap for leap in leaps if counts_a_part or leap.from_tick >= since_tick):
         ticks += max(sum(leap) - max(leap.from_tick, counted_to), 0)
         counted_to = max(counted_to, sum(leap))
     return ticks
