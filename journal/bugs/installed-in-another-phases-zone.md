@@ -6,6 +6,6 @@
 
 **Cause.** A new device joins its nearest one, and a switch or a regulator counts as further than all wires together. That included the long branch by which the sketch of a feeder joins a source's phases. So a device of another phase was nearer than one of its own phase behind a regulator.
 
-**Fix.** That branch counts as further than all the rest. A device that was installed so earlier keeps its zone, until it gets a row in the tables.
+**Fix.** Only devices on the same phases count, if there are any. The first try made that branch longer, and the same PV system then joined zone BC, whose buses hang on those of B. A device that was installed so earlier keeps its zone, until it gets a row in the tables.
 
 **Test.** `cluster/test_siting.py::test_a_device_joins_its_own_phase_even_across_a_regulator`.

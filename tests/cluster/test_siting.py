@@ -63,8 +63,10 @@ def test_a_device_cannot_be_tied_to_the_zone_that_a_transfer_lends_its_section()
 
 
 def test_a_device_joins_its_own_phase_even_across_a_regulator():
-    scenario = with_regulators(feeder(((ganged, "reg", 4),)), "own")
+    between_phases = "".join(f"new load.d{n} phases=1 bus1=p{n}.2.3 conn=delta kv=12.47 kw=200\n" for n in (2, 3, 7))
+    scenario = with_regulators(feeder(((ganged, "reg", 4),), between_phases), "own")
     names = scenario.buses.name[scenario.devices.bus]
-    scenario = with_devices_only([name >= "p5" or name.endswith(".1") for name in names], scenario)
-    (line,), _ = planned(scenario, barn={"bus": "p2.2"})
-    assert scenario.zones[with_device(scenario, Join.decode(line)).devices.zone[-1]] == "B"
+    scenario = with_devices_only([name >= "p6" or name in ("p2.1", "p3.2.3") for name in names], scenario)
+    lines, _ = planned(scenario, **{bus: {"bus": bus} for bus in ("p2.2", "p2.3", "p5.2", "p2.2.3", "p7.2")})
+    zones = with_device(scenario, *map(Join.decode, lines)).devices.zone[-len(lines) :]
+    assert [scenario.zones[zone] for zone in zones] == ["B", "C", "B", "BC", "B"]

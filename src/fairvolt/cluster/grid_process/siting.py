@@ -111,12 +111,13 @@ class Siting:
 def _nearest_alike(scenario: Scenario, eligible: Array) -> Array:
     """The nearest device for each bus.
 
-    A newcomer follows it from zone to zone, so a switch or regulator counts as far. Another phase is further still.
+    A newcomer follows it from zone to zone, so a switch or regulator counts as far. Its own phases come first.
     """
     parent, ohm = scenario.buses.parent, np.hypot(scenario.buses.r_ohm, scenario.buses.x_ohm)
     parts = [segment_heads(scenario), *([] if scenario.circuit is None else [regulators_feeding(scenario)])]
     length = ohm + ohm.sum() * sum(part != part[parent] for part in parts)
-    if scenario.circuit is not None:  # its phases meet at the source
-        phase = scenario.buses.feeder
-        length += length.sum() * ((parent[parent] < 0) & (phase != phase[parent]))
-    return nearest_by(scenario, eligible, length)
+    nearest, phase = nearest_by(scenario, eligible, length), scenario.buses.feeder
+    for each in [] if scenario.circuit is None else np.unique(phase):
+        alike = nearest_by(scenario, eligible & (phase[scenario.devices.bus] == each), length)
+        nearest = np.where((phase == each) & (alike >= 0), alike, nearest)
+    return nearest
