@@ -191,6 +191,16 @@ def test_no_sequence_of_limits_cuts_and_spills_lets_a_roof_rise_past_the_ramp(la
         assert home.span.most_kw == UNUSED, seed
 
 
+def test_a_limit_that_turns_back_keeps_to_the_ramp_though_the_reading_is_a_poll_old():
+    home, kws = Home(SOLAR_ROW, own_kw=5), [5]
+    for share, seconds in ((0.2, 12), (1, 4), (0.2, 8)):
+        home.values.limit_share = share
+        for _ in range(seconds):
+            home.given_kw = kws[-2:][0]
+            kws += home.run(1)
+    assert kws[-1] == pytest.approx(1) and largest_step(*kws) <= STEP_KW + 0.01
+
+
 @still_broken("a spill's limit is never above what the roof last gave by itself, so it ends there in one write")
 def test_a_spill_under_which_the_sun_has_grown_ends_along_the_ramp():
     home = Home(SOLAR_ROW, own_kw=2)

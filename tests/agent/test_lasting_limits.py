@@ -53,9 +53,13 @@ def outputs_allowed(box):
     return seen
 
 
+def without_dips(seen):
+    """Between the two requests that move `WMax` and the percentage of it."""
+    return [now for last, now, next_ in zip(seen, seen[1:], seen[2:], strict=False) if now[1] >= min(last[1], next_[1])]
+
+
 def assert_ramped(seen, poll_s):
-    """But for a dip between the two requests that move `WMax` and the percentage of it."""
-    kept = [now for last, now, next_ in zip(seen, seen[1:], seen[2:], strict=False) if now[1] >= min(last[1], next_[1])]
+    kept = without_dips(seen)
     moves = [kept[0], *(now for last, now in pairwise(kept) if now[1] != last[1])]
     for (at_s, kw), (next_s, next_kw) in pairwise(moves):
         assert abs(next_kw - kw) <= RAMP_KW_S * min(next_s - at_s + poll_s / 2, 2 * poll_s) + 0.06, (kw, next_kw)
@@ -210,11 +214,13 @@ def test_by_default_stairs_take_over_as_a_limit_of_0_ends_but_nobody_waits_for_t
     assert stored_kw(box) == whole
     if not has_witnesses:
         box.state.save_in_background = lambda **changes: Future()
-    seen = outputs_allowed(box)
+    seen, earlier = outputs_allowed(box), len(box.written("WMax"))
     limit(box, 1)
+    box.drive(0, -1, lambda: not is_commanded(box), limit_s=40)
     settles(box, 4, whole)
-    assert has_witnesses == (1 in box.written("WMax"))
-    assert max(later - earlier for (_, earlier), (_, later) in pairwise(seen)) < 0.4
+    stairs_w = box.written("WMax")[earlier:]
+    assert has_witnesses == bool(stairs_w) and all(watts > 4000 for watts in stairs_w)  # where a dead box leaves it
+    assert max(later - earlier for (_, earlier), (_, later) in pairwise([(0, 0), *without_dips(seen), seen[-1]])) < 0.4
 
 
 _LOOKS_THE_SAME = still_broken("a stored limit looks just like an installer's export limit, which must stay")

@@ -80,8 +80,9 @@ class Commander(Leaseholder):
             controls.note_left(seen)
         if allowed := self.allowed:
             unit.ratings.reserve_soc, self._is_derated = allowed.reserve_soc, allowed.scale < 1
-            self.standby.foresee(unit, allowed, self._is_off_grid, self.reading)
             power_cap = self.standby.power_cap
+            power_cap.free_kw = self._values.free_kw
+            self.standby.foresee(unit, allowed, self._is_off_grid, self.reading)
             self._values.stored_kw, self._values.hold_kw = power_cap.stored_kw, power_cap.hold_kw
             self._values.limit_is_stored = power_cap.holds_limit
             if self.let_go_scale is not None and not allowed.idle:  # as after any lapse, it may have been replaced

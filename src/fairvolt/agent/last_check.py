@@ -35,6 +35,7 @@ class LastCheck(NamedTuple):
     limit_ramps: bool = True  # not where each new limit frees the output for a moment
     ordered_kw: float = UNUSED  # the most that an export limit leaves a roof
     open_kw: float = math.inf  # from which on its limit holds nothing back, or may not be written
+    risen_kw: float = 0.0  # by its last limit, which the reading is too early to show
 
     def of(self, wanted: Write) -> Write:
         commands, span = wanted.commands.copy(), wanted.span
@@ -105,7 +106,7 @@ class LastCheck(NamedTuple):
             wanted_kw = min(wanted_kw, last_kw + self.step)
         if wanted_kw == UNUSED:
             return wanted_kw
-        output_kw = min(last_kw, self.reading.p_kw)
+        output_kw = min(last_kw, self.reading.p_kw + self.risen_kw)
         held_kw = self.ratings.within({VAR_CONTROL: kvar, LIMIT_CONTROL: UNUSED}, self.held_scale, None)[LIMIT_CONTROL]
         return min(max(wanted_kw, output_kw - self.step), held_kw)
 

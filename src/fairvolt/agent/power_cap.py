@@ -5,7 +5,7 @@ It holds the rating, and the export limit that has no end. No write of it moves 
 - It falls only once a command has ramped the output down to it.
 - Where a command is safe, one holds the output while it rises, and then leads the output up.
 - Elsewhere it rises by stairs of one step, until it no longer binds.
-- There it also takes over from a command of 0 that ends.
+- There it also takes over from a command of 0 that has ended, once that has risen as high as is safe.
 
 journal/decisions/a-limit-outlives-its-box.md
 """
@@ -65,6 +65,7 @@ class PowerCap:
     def __init__(self, settings: AgentSettings) -> None:
         own = settings.controller[0]
         self.limited = Limited()
+        self.free_kw = 0.0  # as in `Sun`: no command above that is safe by default
         self._step_kw, self._meter_kw = float(own["ramp_kw_s"]) * settings.poll_s, METER_SHARE * float(own["kw"])
         self._poll_s, self._settling_s = settings.poll_s, _SETTLING_LAGS * answer_s(settings)
         self._stairs_regained_s = -math.inf
@@ -78,7 +79,7 @@ class PowerCap:
         self.is_rising = self.is_on_stairs = False
         self.rises_w: list[float] = []  # that it may need next, and so are best noted ahead
         self.stair_s = self._poll_s  # between two rises, at the least
-        self._stairs, self._unreached_w, self._dark_s = 0, 0.0, -math.inf
+        self._stairs, self._unreached_w, self._led_s = 0, 0.0, -math.inf
         self._highest_w = 0.0  # that it has shown to this start, so no limit that its disk may lack is lower
         self._roof: Roof | None = None
         self._bound_s, self._commanded_s, self._low_s = -math.inf, -math.inf, math.inf
@@ -88,25 +89,25 @@ class PowerCap:
         shown_w, now_s = roof.shown_w, time.monotonic()
         is_below_rating = shown_w < roof.rated_w and not is_same_cap(shown_w, roof.rated_w)
         limited = Limited() if roof.is_retired else self.limited
-        if takes_over := self._takes_over(roof, limited):
-            limited = Limited(0, 0) if limited.in_force else limited
+        top_kw, takeover_w = self._takeover(roof, limited)
         is_for_limit = self.holds_limit or self.is_falling or limited.lasting < 1
         may_be_limits = is_for_limit or not (self._roof or limited.is_known)
         self.holds_limit = is_below_rating and may_be_limits
         has_moved = not self._roof or shown_w != self._roof.shown_w
         # The output trails the stairs, so it is clear of them only once it has stayed below an earlier one.
         is_reached = roof.output_kva > self._unreached_w / 1000 - max(self._step_kw, self._meter_kw)
-        if is_reached or not self._roof or shown_w < self._roof.shown_w:
+        is_leaving_0 = self._led_s > -math.inf and limited.in_force > 0
+        if is_reached or is_leaving_0 or not self._roof or shown_w < self._roof.shown_w:
             self._bound_s, self._unreached_w = now_s, shown_w
         is_low = self.holds_limit and not has_moved and _is_below(limited.in_force, roof)
         self._low_s = min(self._low_s, now_s) if is_low else math.inf
         if roof.commanded_kw < math.inf:
             self._commanded_s = now_s
         self._roof, self.stored_kw, self._highest_w = roof, shown_w / 1000, max(self._highest_w, shown_w)
-        aim_w = self._aim_w(roof, limited)
+        aim_w = min(self._aim_w(roof, limited), takeover_w, shown_w if is_leaving_0 else math.inf)
         self.is_rising = aim_w > shown_w and not is_same_cap(aim_w, shown_w)
         self.rises_w = [roof.rated_w] * (roof.may_command and aim_w < roof.rated_w)
-        self.hold_kw, self.is_on_stairs, self.is_falling = 0 if takes_over else math.inf, False, False
+        self.hold_kw, self.is_on_stairs, self.is_falling = top_kw, False, False
         if is_same_cap(aim_w, shown_w) or (aim_w < shown_w and aim_w == roof.rated_w):  # a derate has its own ramp
             return aim_w
         if aim_w < shown_w:
@@ -156,16 +157,26 @@ class PowerCap:
             self._stairs_regained_s = max(self._stairs_regained_s, time.monotonic()) + _STAIR_EVERY_S
         return is_rationed or not self.is_on_stairs
 
-    def _takes_over(self, roof: Roof, limited: Limited) -> bool:
-        """Whether a command of 0 must stay until this holds the roof. The sun may have grown past any safe command."""
-        is_dark = roof.commanded_kw == 0
-        may_fall = self._may_fall(roof) and roof.spent_writes < _TAKING_OVER_WRITES and not roof.is_stuck
-        if roof.may_command or roof.is_retired or not is_dark:
-            self._dark_s = -math.inf
-        elif not limited.in_force:
-            self._dark_s = time.monotonic()
-        is_high = roof.shown_w > max(1000 * self._step_kw, roof.grain_w)
-        return may_fall and is_high and time.monotonic() < self._dark_s + _STUCK_S
+    def _takeover(self, roof: Roof, limited: Limited) -> tuple[float, float]:
+        """As a command of 0 ends: the kW to which that rises, and the W that must hold the roof before it may go.
+
+        The sun may have grown past any safe command. A dead box leaves these W, so they are as high as the ramp allows.
+        """
+        now_s, is_dark = time.monotonic(), not limited.in_force
+        is_led = roof.commanded_kw < math.inf and (is_dark or now_s < self._led_s + _STUCK_S)
+        if roof.may_command or roof.is_retired or not is_led:
+            self._led_s = -math.inf
+            return math.inf, math.inf
+        if is_dark or (self._roof and roof.commanded_kw > self._roof.commanded_kw):
+            self._led_s = now_s
+        limit_kw = limited.in_force * roof.rating_kw
+        top_kw = min(self.free_kw, limit_kw)
+        if _is_within(top_kw + self._step_kw, roof):
+            return math.inf if _is_within(roof.commanded_kw + self._step_kw, roof) else top_kw, math.inf
+        if not self._may_fall(roof) or roof.spent_writes >= _TAKING_OVER_WRITES or roof.is_stuck:
+            return math.inf, math.inf
+        has_followed = not is_dark and roof.output_kw > top_kw - max(self._step_kw, self._meter_kw)
+        return top_kw, _in_grains(1000 * min(top_kw + self._step_kw, limit_kw), roof) if has_followed else math.inf
 
     def _may_fall(self, roof: Roof) -> bool:
         has_spare_stairs = self._stairs_regained_s - time.monotonic() < _SPARE_STAIRS * _STAIR_EVERY_S
@@ -190,6 +201,10 @@ class PowerCap:
             return aim_w if roof.spent_writes < FALLING_WRITES - _WAY_BACK * is_overridden else roof.rated_w
         aim_w = min(aim_w, max(_share_w(limited.in_force, roof), kept_w))  # no command would hold that one
         return aim_w if roof.spent_writes < RISING_WRITES or aim_w == roof.rated_w else kept_w
+
+
+def _is_within(kw: float, roof: Roof) -> bool:
+    return roof.shown_w <= max(1000 * kw, roof.grain_w) or is_same_cap(roof.shown_w, 1000 * kw)
 
 
 def _is_below(share: float, roof: Roof) -> bool:

@@ -66,6 +66,7 @@ class ControlValues:
         self.may_leave_vars = False  # to its own settings, while only such a limit needs a command
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
+        self._earlier_limit_kw = UNUSED  # than the last
         self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
         # An output that follows a rising limit is never further behind it.
         self._trailing_kw = _TRAILING_LAGS * answer_s(settings) * self._ramp_kw_s + METER_SHARE * self._kw
@@ -92,6 +93,10 @@ class ControlValues:
         return self._uses(LIMIT_CONTROL)
 
     @property
+    def free_kw(self) -> float:
+        return max(self._sun.free_kw, 0)
+
+    @property
     def job_kw(self) -> float:
         """As last seen."""
         return self._battery.job.kw
@@ -102,7 +107,7 @@ class ControlValues:
             return UNUSED
         if self.may_force_power or self.limit_share == 0:
             return min(self.limit_share * self._kw * scale if self.limit_share < 1 else UNUSED, self.hold_kw)
-        return self.hold_kw if self.hold_kw <= max(self._sun.free_kw, 0) else UNUSED
+        return self.hold_kw if self.hold_kw <= self.free_kw else UNUSED
 
     def _limited_kw(self, scale: float) -> float:
         return min(self.ordered_kw(scale), self.stored_kw if self.limit_is_stored else UNUSED)
@@ -186,12 +191,15 @@ class ControlValues:
             is_bound = self.ordered_kw(scale) != UNUSED or ratings.is_derated(scale)
             self._is_past_level = self.may_force_power and (is_bound or (self._is_past_level and self.has_limit))
             check = check._replace(limit_ramps=not keeps_limit, ordered_kw=self.ordered_kw(scale))
+            if self.has_limit:
+                check = check._replace(risen_kw=max(self._last[LIMIT_CONTROL] - self._earlier_limit_kw, 0))
             if not limit_needs_edge:
                 check = check._replace(open_kw=self._open_kw(reading, ratings, scale))
             write = self._roof_write(wanted, check, capping)
         write = check.of(write)
         if self.may_leave_vars and not self._last.get(VAR_CONTROL):  # held at 0, they would silence its own curve
             write.commands.pop(VAR_CONTROL)
+        self._earlier_limit_kw = self._last.get(LIMIT_CONTROL, UNUSED)
         self._last, self.span = write
         self.scale, self._was_left = scale if check.is_inside(write, scale) else held_scale, False
         self.are_final = self.scale == scale and not trims.are_at_work
