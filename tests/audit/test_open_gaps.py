@@ -6,11 +6,10 @@ import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
 from rigs.audits.runs import audit, broken, doctored, feeder, judge, load, play, steps
-from rigs.grids.tiny_grids import event, fitted, tiny
+from rigs.grids.tiny_grids import event, tiny
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.scenario.events import with_events
-from fairvolt.scenario.model import SELF_CONSUMPTION
 from fairvolt.signals import Why
 
 
@@ -91,12 +90,6 @@ def breaches_of_a_jump(world, is_pilot=False):
 def test_an_output_that_leaps_in_a_pilot_is_past_its_ramp():
     assert breaches_of_a_jump(feeder(duration_s=4)) == {"output past ramp"}
     assert_found(breaches_of_a_jump(feeder(duration_s=4), is_pilot=True), "output past ramp")
-
-
-@still_broken("an owner's program has no ramp")
-def test_so_is_that_of_a_battery_whose_program_stands_still():
-    world = fitted(feeder(duration_s=4), {"program": [SELF_CONSUMPTION, 0, 0, 0]})
-    assert_found(breaches_of_a_jump(world), "output past ramp")
 
 
 @still_broken("the undoing looks like a second change by the same client")

@@ -64,11 +64,17 @@ def test_a_restart_ramps_from_the_actual_output():
 
 @pytest.mark.parametrize("way", [1, -1], ids=["exports", "charges"])
 @pytest.mark.parametrize(
-    ("kvar", "before_kw", "first_kw", "is_breach"),
-    [(4.4, 0, 0, False), (4.4, 0, 0.6, True), (4.4, 0, -1.4, False), (4.4, 0, -1.6, True), (0, -1, 0, True)],
+    ("kvar", "before_kw", "first_kw", "rules"),
+    [
+        (4.4, 0, 0, set()),
+        (4.4, 0, 0.6, {"ramp after restart"}),
+        (4.4, 0, -1.4, set()),
+        (4.4, 0, -1.6, {"ramp after restart", "output past ramp"}),
+        (0, -1, 0, {"ramp after restart", "output past ramp"}),
+    ],
     ids=["no kW", "past a step above", "within a step below", "past a step below", "not at its rating"],
 )
-def test_a_job_that_its_rating_holds_excuses_no_leap_after_a_restart(way, kvar, before_kw, first_kw, is_breach):
+def test_a_job_that_its_rating_holds_excuses_no_leap_after_a_restart(way, kvar, before_kw, first_kw, rules):
     """Beside 4.4 kvar, its 10 kVA leave the job 8.98 kW of 10. A step is 0.5 kW."""
     grid = Driver(world := tiny([-1, 0], [{"bus": 1}], events=[event(0, "program", devices=[0], to=way)]))
     for share in np.minimum(np.arange(1, 40) / 10, 1):
@@ -77,7 +83,7 @@ def test_a_job_that_its_rating_holds_excuses_no_leap_after_a_restart(way, kvar, 
     grid.step()
     grid.hold(epoch=2, kw=way * first_kw, kvar=kvar)
     grid.grid.close()
-    assert broken(judge(world, *grid.blocks), "safety") == ({"ramp after restart"} if is_breach else set())
+    assert broken(judge(world, *grid.blocks), "safety") == rules
 
 
 def test_an_expired_command_must_ramp_to_neutral():

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.grids import member_feeders
 from rigs.grids.tiny_grids import fitted, tiny
 from rigs.grids.years import HOUR, even_year, uneven_year, write_year
@@ -100,10 +101,8 @@ def test_the_command_slows_the_weather_until_a_figure_is_within_a_tenth(monkeypa
     assert lost_kwh() == lost_kwh("--speed", str(speed)) == pytest.approx(lost_kwh("--speed", "1"), rel=0.1)
 
 
-@pytest.mark.parametrize("seed", range(6))
-@pytest.mark.parametrize(("share_of_days", "most_days"), [(1, 100), (0.1, 365)])
-def test_days_are_added_until_the_year_is_within_a_tenth(monkeypatch, seed, share_of_days, most_days):
-    """The weather does not show on which days the sun is lost."""
+def year_that_loses_sun_on(share_of_days, seed, monkeypatch):
+    """The estimate, and each day's true loss. The weather does not show on which days the sun is lost."""
     weather, dice = uneven_year(), np.random.default_rng(seed)
     lost_kwh = weather.sun.reshape(365, -1).sum(axis=1) * (dice.random(365) < share_of_days)
 
@@ -114,8 +113,22 @@ def test_days_are_added_until_the_year_is_within_a_tenth(monkeypatch, seed, shar
     monkeypatch.setattr(study, "run_stretches", by_the_table)
     effort, roof = Effort(checked_days=0, may_add_days=True), replace(ROOF, seed=seed)
     (found,) = year(roof, alternatives(roof, ["fairvolt"]), weather, effort, jobs=1).estimates
+    return found, lost_kwh
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize(("share_of_days", "most_days"), [(1, 100), (0.1, 365)])
+def test_days_are_added_until_the_year_is_within_a_tenth(monkeypatch, seed, share_of_days, most_days):
+    found, lost_kwh = year_that_loses_sun_on(share_of_days, seed, monkeypatch)
     assert found.total(np.eye(6))[0][SUN_LOST] == pytest.approx(lost_kwh.sum(), rel=0.1)
     assert len(found.sample.days) <= most_days and (found.days.lost_kwh[:, 0] == lost_kwh[found.sample.days]).all()
+
+
+@still_broken("it stops once unseen days agree, and the first 48 may all lack a rare loss")
+def test_so_it_is_for_a_loss_on_one_day_in_thirty(monkeypatch):
+    years = (year_that_loses_sun_on(0.03, seed, monkeypatch) for seed in range(10))
+    errors = [found.total(np.eye(6))[0][SUN_LOST] / lost_kwh.sum() - 1 for found, lost_kwh in years]
+    assert_mended(not (missed := np.count_nonzero(np.abs(errors) > 0.1)), missed)
 
 
 def test_checked_hours_vouch_for_no_figure_that_they_do_not_have():

@@ -29,7 +29,7 @@ class _Paces(NamedTuple):
 
 
 class Delivery:
-    """For roofs, and for batteries that have no job. Whatever the sun may have moved is the sun's doing."""
+    """Whatever the sun or an owner's program may have moved is its doing."""
 
     def __init__(self, plant: Plant, safety: Tally) -> None:
         self._plant, self._safety = plant, safety
@@ -37,13 +37,14 @@ class Delivery:
         self._paces = _Paces(plant.step_kw + plant.rounding_kw, kept, *np.zeros((5, len(kept)), np.float32))
         # An inverter takes all the steps since its last poll at once.
         polled_kw = plant.step_kw * (plant.beats.period_ticks - 1)
-        self._most_kw = np.where(plant.has_job, np.inf, polled_kw).astype(np.float32)
+        self._most_kw = polled_kw.astype(np.float32)
 
     def feed(self, stretch: Stretch, whole_sun_kw: Array) -> None:
         plant, block, ahead_kw = self._plant, stretch.block, np.empty_like(whole_sun_kw)
         rated_kw = plant.kw * np.maximum(block.scale[-1], stretch.earlier.scale[-1])
         most_kw = self._most_kw + np.float32(_SETTLED) * rated_kw
-        if _follow(self._paces, block.p_kw, whole_sun_kw, self._jumps(stretch), rated_kw, most_kw, ahead_kw):
+        own_kw = whole_sun_kw + block.job_kw if plant.has_jobs else whole_sun_kw
+        if _follow(self._paces, block.p_kw, own_kw, self._jumps(stretch), rated_kw, most_kw, ahead_kw):
 
             def detail(at: int, row: int) -> str:
                 return f"an output of {block.p_kw[at, row]:.4f} kW is {ahead_kw[at, row]:.4f} kW ahead of its ramp"
