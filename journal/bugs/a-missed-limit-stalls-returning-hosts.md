@@ -25,6 +25,17 @@ A profile of a survivor showed where its time went. An order needs several lette
 | reading letters about facts | 36% | 18% |
 | the radio model | 15% | 21% |
 
-The cell was still late for about 10 s in both runs, so this does not mend it. The letters go on until the returning hosts have handed the order to all their controllers. Letting those hand it out faster, at the cost of their own commands, was not tried.
+The cell was still late for about 10 s in both runs, so this does not mend it. The letters go on until the returning hosts have handed the order to all their controllers.
+
+## Handing out faster
+
+A host with no spare time hands an order to all its controllers within 80 ticks. I tried fewer, in the same set-up, with two runs side by side on a crowded machine. The figures are seconds' worth of late commands after the hosts' return.
+
+| ticks | with those | with 80, beside it |
+|---|---|---|
+| 15 | 8.9 and 2.7 | 5.3 and 3.3 |
+| 40 | 1.3 | 4.5 |
+
+With 15 the stall is deeper, and no shorter overall. 40 may help, but one run is within the spread of the others, and it doubles what every large order takes from each tick of a busy host. It stays at 80.
 
 **Test:** `facts/test_supplied_controllers.py`.
