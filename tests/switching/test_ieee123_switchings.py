@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_all_kept, assert_kept, still_broken
+from known_faults import assert_all_kept, assert_kept, assert_mended, still_broken
 from rigs.grids.member_feeders import SLOW, run
 from rigs.grids.switched_grids import closes, opens, outage
 from rigs.grids.tiny_grids import fitted
@@ -52,3 +52,9 @@ def test_a_transfer_of_half_the_feeder_does_no_harm(evening):
 
 def test_a_section_that_comes_back_too_high_is_held(evening):
     assert_kept(evening(outage(40, 70, "sw4"), "own", "none", until_s=90))
+
+
+@still_broken("with no meter, the zone assumes a light load, and absorbs vars for its margin through a full line")
+def test_a_zone_adds_nothing_to_a_line_that_the_evening_fills(evening):
+    overloaded = evening((), "own", "none", 9401, 170)["promises"]["harm"]["counts"].get("overloaded", 0)
+    assert_mended(not overloaded, overloaded)
