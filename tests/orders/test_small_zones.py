@@ -9,7 +9,6 @@ pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 from drill_agents import Street
-from known_faults import assert_mended, still_broken
 from orders.test_new_tables import FIRST_ZONE, IDS, TABLES, Running
 from orders.test_order_facts import KEY
 from rigs.drills.agent_links import LinkedStreet
@@ -18,6 +17,7 @@ from fairvolt.control.orders.signatures import public_key_of
 from fairvolt.host.order_desk import parse_orders
 from fairvolt.operator import order_list
 from fairvolt.operator.giving import Giving
+from fairvolt.operator.order_commands import answer_lines
 from fairvolt.operator.roster import Roster
 from fairvolt.operator.spreading import _Progress
 from fairvolt.operator.zone_clock import ZoneClock
@@ -26,6 +26,7 @@ from fairvolt.units import SOLAR
 from fairvolt.wire.zones import Zone
 
 BOXES, SMALL, LARGE = 5, 1, 0
+PAUSE = {"order": "pause", "id": "crew"}
 
 
 @pytest.fixture(params=[1, 2])
@@ -100,13 +101,25 @@ def test_with_all_neighbors_down_the_answer_counts_the_zones_own_disks(street, m
     assert (answer["status"], answer["disks"]) == ("acknowledged", len(members))
 
 
-@still_broken("a neighbor does not say that its disk fails, so it is awaited")
 def test_so_it_does_if_their_disks_are_full(street, members, monkeypatch):
     for at in range(len(members), BOXES):
         monkeypatch.setattr(street.latest[at]._node.disk, "is_synced", lambda: False)
     answer = give(street, members, {"order": "pause", "id": "crew"})
     assert answer["disks"] == len(members)
-    assert_mended(answer["status"] == "acknowledged", answer)
+    assert (answer["status"], answer["cannot_save"]) == ("acknowledged", [*map(str, range(len(members), BOXES))])
+
+
+def test_a_neighbor_whose_writes_fail_is_named_and_a_slow_one_is_awaited(street, members):
+    full, slow = (street.latest[at]._node.disk for at in (BOXES - 1, BOXES - 2))
+    full.full.add(BOXES - 1)
+    slow.slow_ticks[BOXES - 2] = 50
+    for at in range(len(members), BOXES - 2):
+        street.latest[at].frozen = True
+    assert give(street, members, PAUSE)["status"] == "retry"
+    street.run(5)
+    answer = give(street, members, PAUSE)
+    assert (answer["status"], answer["disks"]) == ("acknowledged", len(members) + 1)
+    assert f"disks fail: {BOXES - 1}" in " ".join(answer_lines("small", PAUSE, answer, ""))
 
 
 def test_neighbors_do_not_stand_in_for_a_box_of_the_zone(street, members):

@@ -203,8 +203,10 @@ class HostedNode:
         So nothing is called saved until the disk is known to be synced.
         """
         holders = (holder for sort in ("devices", "stores", "relays") for holder in answer.get(sort, ()))
-        for holder in () if self.disk.is_synced() else holders:
+        for holder in () if (is_synced := self.disk.is_synced()) else holders:
             holder["saved"] = False
+        for relay in answer.get("relays", ()) if self.disk.is_failing or not is_synced else ():
+            relay["cannot_save"] = not relay["saved"]
         return answer
 
     @property

@@ -117,7 +117,10 @@ def answer_orders(
     answer = {"status": "heard", "clock_s": now_s, **votes(node, hosts, request.facts)}
     answer["devices"] = states.of(rows, flags, request.facts, request.is_brief, request.focus)
     if relays:
-        answer["relays"] = [{"saved": all(facts.is_saved(each, fact) for fact in request.facts)} for each in relays]
+        answer["relays"] = [
+            {"device": names[each], "saved": all(facts.is_saved(each, fact) for fact in request.facts)}
+            for each in relays
+        ]
     if not node.keeping.stores and (other_zones := states.other_zones()):
         answer["other_zones"] = other_zones
     if is_news:

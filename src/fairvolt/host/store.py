@@ -32,6 +32,7 @@ class Disk(ABC):
         self.shelves = shelves
         self._pages: dict[Holding, tuple[int, ...]] = {}  # the versions of those in the image
         self.writes = self.failed_writes = 0
+        self.is_failing = False  # by its last write
         self._image: dict[int, dict[tuple[int, int], bytes]] = {}
         self._undo: deque[tuple[int, Entry]] = deque()  # what each recent write replaced
         self._blank = blank
@@ -68,6 +69,7 @@ class Disk(ABC):
         for entry, synced in self._finished(tick):
             key, body = _shared(*entry[1:])
             finished.append((Entry(entry.holder, *key, body), synced))
+            self.is_failing = not synced
             if synced:
                 self._land(tick, entry)
             else:

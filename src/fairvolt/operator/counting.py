@@ -108,13 +108,15 @@ def counted_with_stores(states: Collection[Json], hosts: Collection[int], votes:
 
 
 def counted_with_relays(counted: Json, replies: Sequence[Json]) -> Json:
-    """A zone of one or two boxes has too few disks. The neighbors that answer make up for that."""
+    """A zone of one or two boxes has too few disks. The neighbors that answer and can save make up for that."""
     if counted["status"] != "acknowledged" or not (
         relays := [each for own in replies for each in own.get("relays", ())]
     ):
         return counted
     disks = counted["disks"] + sum(each["saved"] for each in relays)
-    return counted | {"disks": disks} | too_few(disks, copies(counted["disks"] + len(relays)))
+    failing = [each["device"] for each in relays if each.get("cannot_save")]
+    counted = counted | {"disks": disks} | too_few(disks, copies(counted["disks"] + len(relays) - len(failing)))
+    return counted | ({"cannot_save": failing} if failing else {})
 
 
 def too_few(disks: int, needed: int) -> Json:

@@ -46,6 +46,7 @@ _LISTS = {
     "cannot_limit": "Not limited, and `fairvolt status` of each says why",
     "not_stored": "Limited only while their boxes run, since their inverters do not store it",
     "held_lower": "Held at the lower limit that their inverters store",
+    "cannot_save": "Neighbors that keep no copy, since their disks fail",
     "wrong_clock": "Their clocks differ from this one, so it may end early or late on",
 }
 
