@@ -66,6 +66,13 @@ def test_a_job_that_outgrows_the_help_is_not_held_back(takes_span):
     assert_mended(min(shown[40:]) > 2.9, min(shown[40:]))
 
 
+@still_broken("only by letting go can it see whether a job has begun")
+def test_a_battery_gives_its_share_without_a_break():
+    short_s = sum(kw < 0.98 * 4 for kw in outputs([0] * 400, 4, takes_span=False)[30:])
+    assert short_s <= 30
+    assert_mended(short_s == 0, short_s)
+
+
 @either_control
 def test_no_look_puts_the_customer_out_of_band(takes_span):
     shown = outputs([0] * 1200, 4, takes_span, v_pu=lambda kw: 0.935 + 0.005 * kw)

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_kept, assert_mended, still_broken
+from rigs.grids.member_feeders import feeder, ganged
 from rigs.grids.tiny_grids import fitted, tiny
 from rigs.runs.zone_runs import play
 
@@ -11,6 +12,7 @@ import fairvolt
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.boxes import with_boxes
 from fairvolt.scenario.events import with_events
+from fairvolt.scenario.members import with_regulators
 
 
 @pytest.mark.parametrize(
@@ -36,3 +38,21 @@ def test_fifty_boxes_on_epri_j1_do_no_harm_at_noon(shared):
     pushed = harm["counts"].get("pushed out of band", 0)
     assert pushed <= 3000
     assert_mended(harm["kept"], pushed)
+
+
+def few_boxes_at_noon(boxes, volts):
+    world = with_regulators(feeder(((ganged, "reg", 1),), f"edit regcontrol.reg vreg={volts}", 240), "own")
+    return with_boxes(replace(world, solar=1.0, load=0.2), boxes)
+
+
+@still_broken("it ends its vars for a tap that never comes")
+def test_a_weak_zone_keeps_the_vars_that_hold_its_customers_in_band():
+    run = play(few_boxes_at_noon(20, 122), 110, [], every_ticks=10)
+    assert run.summary["tap_operations"] == 0 and run.summary["promises"]["harm"]["kept"]
+    more_out = int(run.buses_out[-1] - run.buses_out[50])
+    assert_mended(more_out <= 0, more_out)
+
+
+@still_broken("by the model, the taps would undo that spill")
+def test_a_weak_zone_tries_its_spill_before_it_leaves_customers_high():
+    assert_kept(play(few_boxes_at_noon(9, 125), 30, [], every_ticks=10).summary, "voltage: not at limit")

@@ -4,7 +4,9 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, assert_mended, still_broken
+from rigs.grids.member_feeders import SLOW
+from rigs.grids.tiny_grids import fitted
 from rigs.runs.zone_runs import play
 
 from fairvolt.commissioning.placement import place
@@ -36,6 +38,17 @@ def test_the_ieee_34_holds_the_band_as_the_sun_rises(shared):
     world = replace(public_feeder(shared, IEEE_34, 200, 50, 494005), solar=0.3, load=0.26)
     run = play(world, 95, [{"at_s": 30.7, "kind": "solar", "to": 1.0, "over_s": 90}], every_ticks=10)
     assert_kept(run.summary)
+
+
+@still_broken("its leader, near the source, seems to underrate what a spill does")
+def test_the_spill_of_the_ieee_34_does_not_swing_under_light_clouds(shared):
+    world = fitted(replace(public_feeder(shared, IEEE_34, 200, 50, 1), solar=0.8, load=0.3), **SLOW)
+    clouds = [{"at_s": 30 + 20 * n, "kind": "solar", "to": (0.6, 0.8)[n % 2], "over_s": 10} for n in range(9)]
+    run = play(world, 200, clouds, every_ticks=10)
+    assert_kept(run.summary)
+    steady = play(world, 200, [], every_ticks=10)[180:]
+    beyond_need = float(steady.ratio.min() - run[100:].ratio.min())  # of the brightest sun of that run
+    assert_mended(beyond_need < 0.15, round(beyond_need, 2))
 
 
 @still_broken("a wide zone gives up its common ratio, and a silent device moves with its neighbors")

@@ -15,6 +15,7 @@ from fairvolt.control.relief.duties import Duties
 from fairvolt.control.relief.estimate import Seen
 from fairvolt.control.relief.freeing import Freeing
 from fairvolt.control.relief.need import lasting_bars
+from fairvolt.control.settings import NOBODY
 from fairvolt.units import KVAR_SHARE
 
 
@@ -58,21 +59,50 @@ def test_a_silent_road_holds_still_and_overloads_nothing(tmp_path, seed, at_s):
     assert_kept(run.summary)
 
 
+def with_a_high_source(tmp_path, seed):
+    world = road(tmp_path, seed)
+    return replace(world, source_pu=min(world.source_pu + 0.012, 1.046))
+
+
 @still_broken("silent roofs keep the overshoot of their pushes, or move late")
 def test_a_silent_road_with_a_high_source_keeps_every_promise(tmp_path):
-    world = road(tmp_path, 22303)
-    world = replace(world, source_pu=min(world.source_pu + 0.012, 1.046))
+    world = with_a_high_source(tmp_path, 22303)
     run = play(world, 180, [{"at_s": 100, "kind": "silence"}], hosts=1, every_ticks=10)
     assert_kept(run.summary, "harm: needless curtailment", "fallback: oscillates", most=40)
 
 
 @pytest.mark.parametrize("seed", [20003, 20010])
 def test_short_outages_take_no_vars_from_a_road_that_spills_for_them(tmp_path, seed):
-    world = road(tmp_path, seed)
-    world = replace(world, source_pu=min(world.source_pu + 0.012, 1.046))
+    world = with_a_high_source(tmp_path, seed)
     outages = [{"at_s": at_s, "kind": kind} for at_s, kind in ((140, "silence"), (151, "heal"))]
     run = play(world, 170, outages, hosts=1, every_ticks=10)[135:]
     assert run.ratio[0].min() < -1.1 and run.in_band and run.ratio.min() > -1.4
+
+
+@still_broken("silent roofs keep the overshoot of their pushes, and claim it on their return")
+def test_a_road_keeps_every_promise_through_repeated_outages(tmp_path):
+    outages = [
+        {"at_s": at_s + after_s, "kind": kind}
+        for at_s, lasts_s in ((110, 7), (140, 6), (170, 7), (200, 14))
+        for after_s, kind in ((0, "silence"), (lasts_s, "heal"))
+    ]
+    run = play(with_a_high_source(tmp_path, 23007), 240, outages, hosts=1, every_ticks=10)
+    assert_kept(run.summary, "harm: needless curtailment", "voltage: out too often")
+
+
+@still_broken("a smaller spill would free enough vars")
+def test_a_road_spills_no_more_for_its_vars_than_its_customers_need(tmp_path):
+    assert_kept(play(road(tmp_path, 311), 220, hosts=1, every_ticks=10).summary, "harm: needless curtailment")
+
+
+@still_broken("with their spill capped, the roofs cannot make up for the vars that are barred")
+def test_relief_costs_no_voltage_where_a_zone_has_no_vars_to_spare(tmp_path):
+    world = with_a_high_source(tmp_path, 24009)
+    world = replace(world, inverters=replace(world.inverters, most_spill=0.1))
+    (unrelieved := commission(world)).settings["bottleneck"] = NOBODY
+    assert "voltage" not in play(world, 180, hosts=1, every_ticks=10, fleet=unrelieved).broken
+    known = "voltage: out too often", "voltage: late", "fairness: unfair", "harm: needless curtailment"
+    assert_kept(play(world, 180, hosts=1, every_ticks=10).summary, *known)
 
 
 @pytest.mark.parametrize("most_spill", [1, 0.1, 0.05])

@@ -5,9 +5,11 @@ from dataclasses import replace
 import pytest
 from known_faults import assert_kept, still_broken
 from rigs.grids.member_feeders import SLOW
+from rigs.grids.tiny_grids import fitted
 from rigs.runs.zone_runs import play, voltages_pu, zone
 
 from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.run import run_seed
 from fairvolt.launch.campaign.traits import RESTORATION, Wishes
 from fairvolt.units import SOLAR, V_LOW_PU
@@ -68,3 +70,10 @@ def test_a_zone_does_not_count_on_the_sun_of_a_restored_section_whose_inverters_
 @pytest.mark.parametrize("seed", [7870017, 8360046])
 def test_a_zone_that_was_holding_up_its_far_end_stands_still_in_a_silence(seed):
     assert_kept(with_real_meters(seed, "silent-zone"))
+
+
+@still_broken("not traced")
+def test_silent_devices_with_own_curves_leave_nobody_high_while_a_section_is_out():
+    wishes = Wishes((RESTORATION, "real-meters"), ("big-zone", "mid-zone"))
+    world = fitted(draw_case(23, "brief", wishes=wishes).scenario, own_curve="ieee1547")
+    assert_kept(play(world, 70, every_ticks=10).summary, "voltage: out too often", "voltage: late")

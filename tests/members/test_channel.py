@@ -44,6 +44,12 @@ def test_sections_need_less_air_beside_a_rule_with_no_radio(world):
     assert alone < with_rule
 
 
+def test_nor_do_they_jam_it_beside_ieee_1547_as_the_sun_breaks_through(world):
+    noon = [{"at_s": 10, "kind": "solar", "to": 1.0}]
+    summary = play(world, 25, noon, rule="ieee1547", every_ticks=50).summary
+    assert summary["tap_operations"] > 0 and summary["air_load_worst"] < 0.5
+
+
 def test_sure_links_join_a_regulator_to_its_customers_beyond_a_stretch_of_other_phases(shared):
     world = import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600, seed=9501))
     world = with_channel(with_regulators(world.scenario, "member"), "fsk150")

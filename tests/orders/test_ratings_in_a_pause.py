@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.runs.ordered_zones import NAMES, NOON, Ordered, crash, order, sunny
 
 from fairvolt.units import COMMAND_LIFE_TICKS
@@ -30,3 +31,9 @@ def test_a_slight_change_gives_no_command_and_puts_no_customer_out_of_band(scale
 def test_a_deep_cut_ramps_into_its_rating_and_then_lets_go():
     ages = changed_in_a_pause(0.1).column("command_age_ticks", 40, 60)
     assert ages[:20].min() <= COMMAND_LIFE_TICKS < ages[100:].min()
+
+
+@still_broken("the controller takes over, and ramps the vars toward 0 until the rating is taken")
+def test_a_deep_cut_puts_no_customer_out_of_band():
+    high_ticks = int((changed_in_a_pause(0.1).column("v_pu", 35, 60) > 1.05).sum())
+    assert_mended(high_ticks == 0, high_ticks)

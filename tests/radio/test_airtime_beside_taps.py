@@ -1,6 +1,10 @@
 from dataclasses import replace
+from functools import cache
 
 import pytest
+from known_faults import assert_mended, still_broken
+from rigs.grids.member_feeders import SLOW
+from rigs.grids.tiny_grids import fitted
 from rigs.runs.zone_runs import play
 
 from fairvolt.cli import main
@@ -37,3 +41,24 @@ def test_validate_predicts_the_air_that_the_relief_of_trunks_takes(shared):
 def test_validate_predicts_the_air_of_a_busy_feeder_with_few_beacons(shared, tmp_path):
     share = predicted_over_real(shared / "feeders/epri-ckt7/Master_ckt7.dss", 400, "", tmp_path)
     assert 0.85 < share < 1.8
+
+
+@cache
+def noon_behind_a_full_trunk(shared):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    world = import_feeder(shared / "feeders/epri-ckt7/Master_ckt7.dss", FleetOrder(620, 155, seed=403)).scenario
+    world = fitted(with_channel(replace(world, seed=403, solar=1.0, load=0.25), "fsk150"), **SLOW)
+    return play(world, 170, [], every_ticks=100)
+
+
+@still_broken("all devices behind the trunk tell of their growing bars at once")
+def test_the_relief_of_a_trunk_never_fills_the_channel(shared):
+    load = noon_behind_a_full_trunk(shared).summary["air_load_worst_second"]
+    assert_mended(load < 1, load)
+
+
+@still_broken("it does not foresee a curtailment that keeps changing")
+def test_validate_predicts_the_air_of_a_noon_that_curtails_behind_a_full_trunk(shared):
+    run = noon_behind_a_full_trunk(shared)
+    times_more = run.summary["air_load_worst"] / airtime(run.world).share
+    assert_mended(times_more < 1.4, round(times_more, 2))

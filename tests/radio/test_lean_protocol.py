@@ -94,6 +94,19 @@ def test_nor_does_it_with_no_channel():
     assert_mended(lossy <= usual, lossy)
 
 
+@still_broken("not traced: it shows in single runs, and by a few percent")
+def test_nor_does_it_on_wisun():
+    lossy, usual = (at_loss(loss, "wisun150")[20:].message_share for loss in (0.6, 0.2))
+    assert lossy < 1.05 * usual
+    assert_mended(lossy <= usual, lossy)
+
+
+@still_broken("urgent news comes on top of the beacons")
+def test_a_step_of_the_sun_never_fills_a_wisun_channel():
+    load = stepped(town(channel="wisun150"), 20).summary["air_load_worst_second"]
+    assert_mended(load < 1, load)
+
+
 def test_a_substation_of_harrowmere_is_fair_on_wisun(shared):
     world = with_channel(replace(load_scenario(shared / "scenarios/noon"), seed=7303), "wisun150")
     assert_kept(play(split(world)[0], 35, every_ticks=50).summary)
