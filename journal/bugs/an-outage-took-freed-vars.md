@@ -38,8 +38,27 @@ Road 202 passes narrowly. It failed in 2 of 6 draws while the pace went by the s
 
 **Test.** `test_short_outages_take_no_vars_from_a_road_that_spills_for_them`.
 
-## A regression that is open
+## A regression
 
 Of 50 fresh `feeders` seeds, 35000012 newly curtails needlessly, in 7 of 7 draws against none, though its bus-seconds fell from 270 to 247. One silent roof keeps a spill of 11% after taps have given it 0.01 pu of room, and claims it for its zone when the radio returns.
-The likely cause is that the swing values freed vars as if the whole zone were behind full transformers. That suits the pace, but the hold and the claim should go by the element's own vars. That was not tried.
-It is an expected failure in `test_open_on_feeders.py`.
+The likely cause is that the swing values freed vars as if the whole zone were behind full transformers. That suits the pace, but the hold and the claim should go by the element's own vars.
+
+That was the cause: its transformer's vars are 18% of its zone's. The hold and the claim now go by that share (`freed_own_share`).
+
+| the share | 35000012 curtails needlessly | of 36 silent roads: curtail needlessly | oscillate | break a promise |
+|---|---|---|---|---|
+| 1, as before | 12 of 12 draws | 18 | 6 | 19 |
+| the element's own | 2 of 6 | 18 | 8 | 19 |
+| **that over 0.7, and at most 1** | 2 of 12 | see below | | |
+| 0.6 of that | | 19 | 12 | 19 |
+| 0.3 of that | | 18 | 12 | 20 |
+| 0, so no hold and no claim for vars that its bus could spare | 1 of 12 | 14 | 14 | 21 |
+
+The roads are 12 from 22300 and 24 from 23300. On the four that were looked at, a roof's own transformer has 80 to 93% of the swing. So the chosen share is 1 there, and they run as before.
+With the element's own share, 20 roads under repeated outages went from 14 broken to 13, and one of 10 with deaf roofs began to oscillate.
+With the chosen one, 24 fresh `feeders` seeds with a silence (from 36000000) and 30 silent noons (from 36100000) kept their verdicts.
+
+**Not mended.** The silent roads still curtail needlessly more often than before the outage kept its vars. Every weaker hold trades that for more oscillation.
+Undoing the whole change would bring back up to twice the bus-seconds in repeated outages, and a third to four fifths more curtailment in a lasting silence. So it stays.
+
+**Tests.** The seed passes in `test_open_on_feeders.py`, and one of the two draws that still fail is pinned beside it.

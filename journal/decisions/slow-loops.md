@@ -66,3 +66,15 @@ The zone of `test_many_raises.py` is briefly unfair in 4 of 20 draws at fdd8c023
 
 Seed 311830 breaks voltage in 5 of 24 draws, then and now. Its guardians cover a retired ward late. When they took the ward's own word for its retirement, 6 draws broke.
 In the one of those that we plotted, the low bus resets a high side whose needs are still rising. When a rising need counted as real, 3 draws broke. That is too few to tell, and it has not been through a campaign.
+
+These were counted again on fresh draws at a22c37db. A draw replaces the scenario's seed, and so its noise and radio.
+
+| | draws | at fdd8c023 | at a22c37db |
+|---|---|---|---|
+| 311830 has a conflict | 30 | 4 | 5 |
+| 9500104 is out too often | 20 | 3 | 2 |
+| 442071 is unfair with relief | 10 | 10 | 10 |
+| 9720206 curtails needlessly | 24 | 9 | the same 9 |
+| 9500189 is not at its limit | 12 | 4 | the same 4 |
+
+So undoing that change would bring back the lucky draws, and mend nothing. The last two had been thought mended, since their own draws pass.

@@ -90,7 +90,7 @@ Seeds 1410000 to 1410299 guided that work, and the judges agreed in 290. Seeds 1
 |---|---|---|
 | six from 1410072 | durability kept / broken | The check took a retired inverter's own curve for a command. Mended. |
 | 1410188 | fairness kept / broken | The audit took a move that own curves damp for a shock. [It was wrong](what-the-audit-no-longer-allows.md), and now agrees. |
-| 1410172 | fairness kept / broken | A battery's lagging kW were 0.4% short of a full command. The check now allows 2% there, as for vars. |
+| 1410172 | fairness kept / broken | A battery's lagging kW were 0.4% short of a full command. The check now allows 2% there, if the inverter has a lag. What the output lacks still counts toward the tolerance. |
 | 1410236 | fallback kept / broken | The check dated the end of a false reading one tick late, and so gave no excuse. Mended. |
 | 1410120 | fairness kept / broken | Churn cuts a zone of 81 into 43 and 38. The check lets any zone's radios join them, and the audit only the planned relays. The promise does not say; it is a known issue. |
 | 1440035 | fairness kept / broken | Two roofs behind a transformer at 97% give no vars. The check now knows of that, and agrees. |
