@@ -64,6 +64,37 @@ def test_an_old_image_learns_of_later_witnesses_from_its_record():
     street.run_until(lambda: street.is_as_acknowledged(0), 60)
 
 
+@pytest.mark.parametrize(("earlier", "holders"), [([1], [2, 3, 4]), ([1, 2, 3], [3, 4, 5])], ids=["most", "some"])
+def test_an_image_whose_settings_lack_later_neighbors_waits_for_whoever_may_have_a_change(earlier, holders):
+    street, later = begun_with(earlier, holders[-1]), [*range(1, holders[-1] + 1)]
+    image = copy_of(street.disks[0], 0)
+    start_on(street, later)
+    street.run_until(lambda: street.is_as_acknowledged(0), 60)
+    street.run(10)
+    unlink(street, *{*later} - {*holders})
+    street.ask(0, "capacity", scale=0.5)
+    unlink(street, *holders)
+    street.neighbors[0] = earlier
+    start_on(street, earlier, image)
+    never_wrong(street, 30)
+    assert "version" not in street.status(0)
+    unlink(street)
+    if holders[0] not in earlier:
+        assert "[2, 3, 4]; restart it on the latest" in street.status(0)["problem"]
+        street.neighbors[0] = later
+        start_on(street, earlier)
+    street.run_until(lambda: street.is_as_acknowledged(0), 60)
+
+
+def test_on_its_own_disk_it_goes_on_without_neighbors_that_were_taken_out():
+    street = begun_with([1, 2, 3, 4])
+    street.ask(0, "capacity", scale=0.5)
+    unlink(street, 2, 3, 4)
+    street.neighbors[0] = [1]
+    start_on(street, [1])
+    street.run_until(lambda: street.is_as_acknowledged(0), 60)
+
+
 @still_broken("while it hears nobody, it looks just like a box that is still alone")
 def test_an_image_from_when_it_had_no_witness_does_not_undo_a_derating(monkeypatch):
     street = begun_with([])

@@ -45,8 +45,8 @@ def test_a_derating_outlasts_the_only_witnesss_disk_and_then_its_own(is_silent, 
     assert_still_derated(street, monkeypatch)
 
 
-@with_trigger("has_old_settings", "they look like neighbors that its operator has taken out")
-def test_a_derating_outlasts_an_image_whose_settings_lack_the_later_neighbors(has_old_settings, monkeypatch):
+@with_trigger("is_empty", "to an empty disk they look like neighbors that its operator has taken out")
+def test_a_derating_outlasts_a_start_on_settings_that_lack_the_later_neighbors(is_empty, monkeypatch):
     street = begun_with([1])
     image = copy_of(street.disks[0], 0)
     start_on(street, [1, 2, 3, 4])
@@ -54,9 +54,8 @@ def test_a_derating_outlasts_an_image_whose_settings_lack_the_later_neighbors(ha
     unlink(street, 1)
     street.ask(0, "capacity", scale=0.5)
     unlink(street, 2, 3, 4)
-    if has_old_settings:
-        street.neighbors[0] = [1]
-    start_on(street, [1], image)
+    street.neighbors[0] = [1]
+    start_on(street, [1], "lost" if is_empty else image)
     assert_still_derated(street, monkeypatch)
 
 

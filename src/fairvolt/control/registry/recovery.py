@@ -83,6 +83,7 @@ class Recovery:
         self._planned, self._has_heard_all = planned, False
         self._needs_all_since: int | None = None
         self._named: frozenset[int] | None = None  # by the last record that it found
+        self._unlisted: frozenset[int] = frozenset()  # witnesses that its file lacks, and that alone may have a change
         self.epoch = inherited.epoch
         self.record, self.granted_tick = table, 0  # as adopted, and when it got its epoch
         self._context, self._store, self._witnesses = context, store, witnesses
@@ -110,6 +111,8 @@ class Recovery:
             return f"it is catching up: it must start again, with the witnesses {sorted(self.other_witnesses)}"
         if self.stage == Stage.CLAIMING and self._needs_all_since is not None:
             return f"it is taking new witnesses, so it needs all of them; silent are {self._poll.silent()}"
+        if self._unlisted:
+            return f"its settings file lacks its witnesses {sorted(self._unlisted)}; restart it on the latest one"
         if self.stage == Stage.FETCHING:
             return "it is catching up: no neighbor has given its record back yet"
         if self.stage == Stage.COLLECTING and self._is_unsaved:
@@ -246,9 +249,13 @@ class Recovery:
         self._named = listed.ids & (ids if self._planned is None else self._planned) if listed else None
         has_a_list = bool(listed) or self._planned is not None
         grows = has_a_list and (self._named != ids or _is_growing(found))
+        unlisted = self._unlisted_by_an_old_file(listed.ids) if listed else frozenset()
+        self._unlisted = unlisted if listed and 2 * len(unlisted) > len(listed.ids) else frozenset()
+        if self._unlisted:
+            return
         if self._named and not self._named <= ids:
             self.other_witnesses = self._named | ids
-        elif grows and not self._has_heard_all:
+        elif (grows or unlisted) and not self._has_heard_all:
             self._needs_all_since = tick
             self.claim()
         elif ids and listed and not listed.ids and self.epoch <= (lone := epoch_of(found.version) + _LONE_EPOCHS):
@@ -256,6 +263,15 @@ class Recovery:
             self.claim(above=lone)
         else:
             self._adopt(found, self.epoch * VERSIONS_PER_EPOCH + 1, WitnessList(ids, grows) if has_a_list else None)
+
+    def _unlisted_by_an_old_file(self, named: frozenset[int]) -> frozenset[int]:
+        """Neighbors that were taken out are known to its disk. If some are not, the file may be as old as the disk."""
+        device = self._context.device
+        if not (own := self._context.stored(self._store.newest(device, device))):
+            return frozenset()
+        known = own.engagement.witnesses.ids if own.engagement and own.engagement.witnesses else frozenset()
+        unlisted = named - (self._witnesses.ids if self._planned is None else self._planned)
+        return frozenset() if unlisted <= known else unlisted
 
     def _adopt(self, found: DeviceRecord, version: int, witnesses: WitnessList | None) -> None:
         adopted, context = found if found.engagement else self._with_inheritance(found), self._context
