@@ -106,8 +106,7 @@ def test_a_battery_that_gives_more_than_it_is_asked_is_not_asked_for_ever_more()
     assert max(outputs([0] * 200, 1, True, excess_kw=1)) < 2.1
 
 
-@pytest.mark.parametrize(("soc_target", "has_job", "drift"), [(math.nan, False, 0), (0.6, True, 0), (0.6, False, 0.2)])
-def test_the_rule_sees_the_owners_reserve_and_no_target_that_nobody_asked_for(monkeypatch, soc_target, has_job, drift):
+def last_view(monkeypatch, soc_target, has_job):
     settings, step, views = Street._settings, Slam.step, []
 
     def with_target(street, device):
@@ -118,6 +117,18 @@ def test_the_rule_sees_the_owners_reserve_and_no_target_that_nobody_asked_for(mo
     monkeypatch.setattr(Slam, "step", lambda rule, view, heard: views.append(view) or step(rule, view, heard))
     monkeypatch.setattr("rigs.drills.inverter.Reading", lambda *shown: Reading(*shown[:5], 0.8, 0, has_job, (0.6, 1)))
     Street(loss=0).settle()
-    assert views[-1].charge_drift == pytest.approx(drift, abs=1e-3)
-    assert views[-1].reach.inject_kw == pytest.approx(0 if has_job else (0.8 - 0.6) * 13.5 / 2, abs=1e-3)
-    assert views[-1].reach.inject_limit_kw > 4
+    return views[-1]
+
+
+@pytest.mark.parametrize(("soc_target", "has_job", "drift"), [(math.nan, False, 0), (0.6, True, 0), (0.6, False, 0.2)])
+def test_the_rule_sees_the_owners_reserve_and_no_target_that_nobody_asked_for(monkeypatch, soc_target, has_job, drift):
+    view = last_view(monkeypatch, soc_target, has_job)
+    assert view.charge_drift == pytest.approx(drift, abs=1e-3)
+    assert view.reach.inject_kw == pytest.approx(0 if has_job else (0.8 - 0.6) * 13.5 / 2, abs=1e-3)
+    assert view.reach.inject_limit_kw > 4
+
+
+@still_broken("a command of kW would hide the job, so it is kept for the reserve")
+def test_a_battery_with_a_job_offers_kw_as_headroom_too(monkeypatch):
+    kw = last_view(monkeypatch, 0.6, has_job=True).reach.inject_kw
+    assert_mended(kw > 0, kw)
