@@ -18,3 +18,11 @@ A list passes for unaware only of revocations since it has kept names, and the n
 
 **Tests.** `test_a_revocation_that_only_the_silent_knew_of_voids_what_a_rotation_gave_that_machine` and `test_so_it_does_if_that_rotation_was_cut_short`.
 `keys/test_random_tasks.py` mixes these tasks from three folders. Its seeds 0 to 59 passed, and the suite runs three.
+
+## Two attempts on a list that keeps no names
+Both were run on the 71 tests of revocations and rotations, and both mend the expected failure. Neither was kept.
+
+| attempt | other tests that then fail | why not |
+|---|---|---|
+| A list with no names passes for unaware of every earlier revocation | 8 | It shuts out rightful replacements, and what a set of lists voids then depends on their order |
+| No rotation while the list has no room for its mark and three machines are silent | 0 | Only a rotation makes room. So a fleet with three dead boxes and a full list could never again revoke a stolen one |

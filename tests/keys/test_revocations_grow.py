@@ -96,7 +96,7 @@ def test_a_backup_from_before_a_revocation_and_rotations_does_not_renew_that_hos
 def test_a_backup_tells_a_host_that_is_down_from_a_revoked_one(machines, backup):
     assert machines.do("revoke", "host-3") == machines.do("rotate-keys") == 0
     run_only(machines, 0, 1, 3, 4)
-    assert machines.do("rotate-keys", folder=backup.path) == 3
+    assert machines.do("rotate-keys", "--timeout", 0, folder=backup.path) == 3
     voids = machines.keyrings[machines.all[0]].revocations.voids
     assert [each.name for each, own in machines.keyrings.items() if voids(own.credential.link.badge)] == ["host-3"]
 
@@ -172,7 +172,7 @@ def unaware(tmp_path):
     with Machines(tmp_path, hosts=6) as machines:
         backup = shutil.copytree(machines.folder.path, tmp_path / "backup")
         run_only(machines, 0, 1, 2)
-        assert machines.do("revoke", "host-3") == 3  # three of six are no quorum
+        assert machines.do("revoke", "host-3", "--timeout", 0) == 3  # three of six are no quorum
         run_only(machines, 3, 4, 5, 6)
         yield machines, backup
 
