@@ -17,7 +17,7 @@ That covers all that would replace or void the order. Otherwise a thief would fi
 - In a store, a refusal would have kept a host from catching up with any peer that had taken the thief's end. So the end counts as void there.
 - A rotation's serial number is the date of its beginning, when old keys still counted. The list's version is used instead.
 
-**Cost.** This is the one place where the merge depends on what a machine knows. A machine that lacks the order or the revocation takes the thief's end, and then differs from its peers until a valid key ends the order. `orders` may then list as ended a pause that devices still obey.
+**Cost.** This is the one place where the merge depends on what a machine knows. A machine that lacks the order or the revocation takes the thief's end, and then differs from its peers until a valid key ends the order. `orders` lists the order as in force while any device obeys it, unless the thief has used a sweep or a later limit.
 If the signer's clock is ahead of the revoker's by more than the time from the order to the revocation, a machine that missed a true resume stays paused until that is repeated.
 
 **Left open.** The thief can still give new orders with that key, and end those from before the revocation or the last rotation. Only a list of that key's true orders would stop that, and `revoke` cannot see a silent zone.

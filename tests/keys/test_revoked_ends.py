@@ -3,6 +3,7 @@
 import pytest
 from keys.test_false_switches import BOXES, THIEF, Row
 from keys.test_switches_on_hosts import Cell
+from orders.test_zone_view import reply_of
 from rigs.processes.credentials import AUTHORITY
 
 from fairvolt.control.facts.as_items import Kept
@@ -14,6 +15,10 @@ from fairvolt.keys.badge import Right
 from fairvolt.keys.revocations import Revocations
 from fairvolt.keys.scope import Scope
 from fairvolt.keys.signer import Signer
+from fairvolt.operator import order_list
+from fairvolt.operator.zone_clock import ZoneClock
+from fairvolt.operator.zone_view import Standing, ZoneView
+from fairvolt.wire.zones import Zone
 
 ANN, BO = (Signer.of(AUTHORITY.token(name, Right.CHANGE, 1, Scope.of(["all"]))) for name in ("ann", "bo"))
 REVOKED_S = 1_900_000_000
@@ -114,3 +119,15 @@ def test_machines_still_agree_if_one_was_first_told_a_repeat_from_after_the_revo
     fleet.give(sign(BO, order, REVOKED_S + 100, after=None if order.ended else first))
     fleet.plant(first)
     assert holders(fleet, first) == {True}
+
+
+@pytest.mark.parametrize(("is_void", "state"), [(True, order_list.IN_FORCE), (False, order_list.RESUMED)])
+def test_the_list_shows_a_pause_that_is_still_obeyed_beside_a_revoked_keys_end(is_void, state, sign):
+    pause, end = sign(BO, PAUSE, REVOKED_S + 11), sign(ANN, PAUSE.end(2), REVOKED_S - 100)
+    replies = [
+        reply_of(host, Standing.HEARD) | {"signed": [own.encode().hex()]} for host, own in enumerate((pause, end))
+    ]
+    replies[0]["devices"][0]["in_force"] = [f"{PAUSE.id:08x}"]
+    view = ZoneView(Zone(0, {}, [0, 1]), replies)
+    (row,) = order_list._described(view, ZoneClock(200, 200), lambda fact: is_void and fact == end)
+    assert (row["state"], row["obeyed_by"]) == (state, 1)

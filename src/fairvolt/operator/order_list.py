@@ -6,9 +6,9 @@ from collections.abc import Callable, Mapping
 from functools import cache, partial
 from typing import NamedTuple
 
-from fairvolt.control.facts.fact import Fact
+from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.orders.bounds import has_sound_terms
-from fairvolt.control.orders.order import Order, OrderKind, order_in, orders_in
+from fairvolt.control.orders.order import Order, OrderKind, is_an_end, order_in, orders_in
 from fairvolt.control.orders.superseding import precedence
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.keys.signer import author_of, described_byline, is_authorized
@@ -152,14 +152,22 @@ def _without_twins(orders: list[Order]) -> list[Order]:
     return [*(order for order in orders if order.kind != OrderKind.LIMIT), *latest.values()]
 
 
+def _kept_against_void_ends(view: ZoneView, obeying: Counter[str], is_void: Callable[[Fact], bool]) -> dict[Key, Fact]:
+    """Machines keep an order from after the revocation of the key that has ended it."""
+    ended = (fact for fact in view.signed if is_an_end(view.held[fact.key]) and not is_an_end(fact))
+    obeyed = (fact for fact in ended if (order := order_in(fact)) and any(map(obeying.get, listed_ids(order))))
+    return {fact.key: fact for fact in obeyed if is_void(view.held[fact.key])}
+
+
 def _described(view: ZoneView, clock: ZoneClock, is_void: Callable[[Fact], bool]) -> list[Json]:
-    orders = {*_without_twins(clock.current(orders_in(view.held)))}
     names = {id_: name for name, id_ in view.zone.ids.items()} | {each["id"]: each["device"] for each in view.states}
     obeying = Counter[str]()
     for state in view.states:
         obeying.update(dict.fromkeys(state["in_force"], 1 + len(state.get("alike", ()))))
+    held = view.held | _kept_against_void_ends(view, obeying, is_void)
+    orders = {*_without_twins(clock.current(orders_in(held)))}
     rows, binding = [], clock.limit_in_force([*filter(has_sound_terms, orders)])
-    for fact in view.held.values():
+    for fact in held.values():
         if not (order := order_in(fact)) or order not in orders:
             continue
         row, now_s = order.described() | described_byline(fact), clock.now_for(order)
