@@ -108,3 +108,11 @@ def test_a_start_under_a_cut_does_not_climb_from_an_output_that_is_below_its_sun
 def test_each_change_of_a_cut_takes_one_new_limit():
     shown = polls(lambda second: SetPoint(0, 0, (0.5, 0.4, 0.8)[second // 100], True), gain=1.015)
     assert [len(limits(shown[first : first + 100])) for first in (0, 100, 200)] == [1, 1, 1]
+
+
+@pytest.mark.parametrize("first", [SetPoint(0, 0, 0.4, True), SetPoint(-2, 0, 1, True)], ids=["a cut", "a spill"])
+def test_no_limit_stays_once_nothing_needs_one(first):
+    """Even one of 100% could lift the home's export limit."""
+    shown = polls(lambda second: first if second < 60 else SetPoint(0, 0, 1, True), sun=lambda second: 4, first_kw=4)
+    assert shown[59].limit_kw < 3 and limits(shown[80:]) == {math.inf}
+    assert all(poll.limit_kw <= 4 or poll.limit_kw == math.inf for poll in shown)

@@ -81,7 +81,7 @@ class Commander(Leaseholder):
         if allowed := self.allowed:
             unit.ratings.reserve_soc, self._is_derated = allowed.reserve_soc, allowed.scale < 1
             power_cap = self.standby.power_cap
-            power_cap.free_kw = self._values.free_kw
+            power_cap.free_kw = self._values.free_kw * self._limit_takes_steps
             self.standby.foresee(unit, allowed, self._is_off_grid, self.reading)
             self._values.stored_kw, self._values.hold_kw = power_cap.stored_kw, power_cap.hold_kw
             self._values.limit_is_stored = power_cap.holds_limit
@@ -139,8 +139,11 @@ class Commander(Leaseholder):
     def _lets_rise(self) -> bool:
         """At a retirement or a release, a roof's limit opens along the ramp before its commands end."""
         is_leaving = self.release_wanted or (self.allowed is not None and not self.allowed.enrolled)
-        takes_steps = needs_edge(LIMIT_CONTROL) not in self._state.now.habits
-        return is_leaving and takes_steps and self.writing and self._values.has_limit
+        return is_leaving and self._limit_takes_steps and self.writing and self._values.has_limit
+
+    @property
+    def _limit_takes_steps(self) -> bool:
+        return needs_edge(LIMIT_CONTROL) not in self._state.now.habits
 
     def _must_hold(self, unit: Unit, scale: float) -> bool:
         """Whether its own settings could pass its rating. No cap binds the vars of a derate."""
@@ -225,7 +228,7 @@ class Commander(Leaseholder):
     def _recount_limit(self, controls: Controls) -> None:
         """Where a limit needs an edge, a value alone would hide from the next command that one is due."""
         is_in_force = self._written and not self._unconfirmed and self._limit_kw != UNUSED
-        if is_in_force and self._wanted() and needs_edge(LIMIT_CONTROL) not in self._state.now.habits:
+        if is_in_force and self._wanted() and self._limit_takes_steps:
             self._unconfirmed = True
             try:
                 self._written |= controls.recount_limit(self._limit_kw)

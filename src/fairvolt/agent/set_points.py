@@ -193,8 +193,7 @@ class ControlValues:
             check = check._replace(limit_ramps=not keeps_limit, ordered_kw=self.ordered_kw(scale))
             if self.has_limit:
                 check = check._replace(risen_kw=max(self._last[LIMIT_CONTROL] - self._earlier_limit_kw, 0))
-            if not limit_needs_edge:
-                check = check._replace(open_kw=self._open_kw(reading, ratings, scale))
+            check = check._replace(open_kw=0 if limit_needs_edge else self._open_kw(reading, ratings, scale))
             write = self._roof_write(wanted, check, capping)
         write = check.of(write)
         if self.may_leave_vars and not self._last.get(VAR_CONTROL):  # held at 0, they would silence its own curve
