@@ -53,6 +53,7 @@ class Kind(IntEnum):
     RECEIPT = 29  # for those two
     PACKED_FRAME = 30  # between agents
     RELAYED = 31  # likewise: see `relay`
+    LEAPS = 32  # from a grid process that has leapt: its latest leaps, for a host that has just started
     INTRODUCTION = 40  # the only kind without a MAC: see `seals`
 
 

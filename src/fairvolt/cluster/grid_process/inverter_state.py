@@ -15,6 +15,7 @@ from fairvolt.cluster.grid_process.recollection.own_data import OwnData
 from fairvolt.cluster.grid_process.recollection.recollection import Recollection
 from fairvolt.cluster.grid_process.rewired_memory import rearranged
 from fairvolt.cluster.grid_process.upgrade import LAST_OUT
+from fairvolt.control.orders.leaps import LEAP, MOST_LEAPS
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
 from fairvolt.grid.lasting import Memory
@@ -29,7 +30,7 @@ from fairvolt.wire.recall import COUNTED
 # In the saved memory.
 _HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED, _STRAYS = "has_ledger", "caught_up_tick", "doubted", "strays"
 _IS_BLANK, _PROVISIONAL, _IS_LAST = "is_blank", "provisional", "is_last"
-_IS_APART = "is_apart"
+_IS_APART, _LEAPS = "is_apart", "leaps"
 _SAVE_ID = "save_id"  # 0 if it may lack a change
 
 
@@ -53,6 +54,7 @@ class InverterState:
         self._follows_a_stop = found is not None and bool(found.memory.get(_IS_LAST))  # then no tick was left unsaved
         # Its ticks may be behind those of another cell, by time that it has lost in a start.
         self.is_apart = self._is_saved_apart = found is not None and bool(found.memory.get(_IS_APART))
+        self.leaps = found.memory.get(_LEAPS, np.zeros(0, LEAP)) if found else np.zeros(0, LEAP)
         # The inverters of an earlier release's data, until the hosts have confirmed the installation of each.
         self._strays = np.zeros(0, nameplates.SHOWN)
         if found and self.predates_ledger:
@@ -165,6 +167,9 @@ class InverterState:
             self.tick = tick
             self._part.skip_to(tick)
 
+    def note_leap(self, from_tick: int, ticks: int) -> None:
+        self.leaps = np.append(self.leaps, np.array([(from_tick, ticks)], LEAP))[-MOST_LEAPS:]
+
     def _go_on_after(self, reached_tick: int) -> None:
         """An earlier start may have reached this tick. If that is past the unsaved second, the disk must be old."""
         if not (self._has_stepped or self._is_old) and reached_tick > self.first_tick + TICKS_PER_S:
@@ -184,6 +189,8 @@ class InverterState:
         state.memory[_PROVISIONAL] = np.array(sorted(self.recollection.trust.provisional), np.int64)
         state.memory[_IS_LAST] = np.array(is_last)
         state.memory[_IS_APART], self._is_saved_apart = np.array(self.is_apart), self.is_apart
+        if len(self.leaps):
+            state.memory[_LEAPS] = self.leaps
         state.memory[_SAVE_ID] = np.array((secrets.randbits(62) + 1) * self.recollection.knows_every_successor)
         state.memory.update(self._part.motion())
         self._saver.offer(state)

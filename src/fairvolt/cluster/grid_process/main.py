@@ -230,7 +230,7 @@ class GridProcess:
         voting, await_idle = voters(hosts, self._keepers), partial(self._is_idle.wait, TICK_S)
         elsewhere = set(self._others).difference(map(grid_number, cell.grids))
         self._endpoint.generations.elsewhere = elsewhere
-        self._leap_guard = LeapGuard(elsewhere, state.is_apart)
+        self._leap_guard, self._is_alone_in_its_cell = LeapGuard(elsewhere, state.is_apart), len(cell.grids) == 1
         outside = OtherCells(CellNames(len(cells), cell.number), elsewhere, self._endpoint.missing)
         company = Company(voting, self._others, send, self._endpoint.wake, planner.plan, await_idle, outside)
         with listening(address):
@@ -463,6 +463,7 @@ class GridProcess:
         for line in self._live_events.lines():
             self._add_event(line)
         part.accept()
+        self._tell_leaps()
         due_s, now_s = self._pace.due_s(tick), time.monotonic()
         self._timing.tick(tick, due_s, now_s)
         read_answers = partial(self._read_answers, due_s + _CHORES_AFTER_S)
@@ -476,6 +477,12 @@ class GridProcess:
             self._feed.put("restart", self._tick)
         if tick == self._first_tick or self._tick % TICKS_PER_S == 0:
             self._report()
+
+    def _tell_leaps(self) -> None:
+        """A host that has just started has yet to answer. It may have missed a leap, and hear no peer."""
+        for host in self._part.host_rows if len(self._state.leaps) else ():
+            if host not in self._awaited or self._tick % TICKS_PER_S == 0:
+                self._endpoint.send(host, Kind.LEAPS, self._tick, self._state.leaps)
 
     def _read_answers(self, until_s: float) -> None:
         while self._awaited and time.monotonic() < until_s:
@@ -590,6 +597,8 @@ class GridProcess:
         if skips := self._tick > tick:
             if leapt_ticks := min(round(self._pace.take_gain_s() / TICK_S), self._tick - tick):
                 self._feed.put("leap", tick - 1, leapt_ticks, self._tick)
+                if self._is_alone_in_its_cell:  # or its hosts may have had those ticks from another
+                    self._state.note_leap(tick - 1, leapt_ticks)
             self._record_blocks()
             self._hearing = HearingLog(resumed=True)
             self._pace.skip_to(self._tick, time.monotonic())

@@ -11,6 +11,8 @@ from functools import lru_cache
 from itertools import pairwise
 from typing import TYPE_CHECKING, NamedTuple
 
+import numpy as np
+
 from fairvolt.control.facts.fact import NO_ZONE, FactKind
 from fairvolt.control.facts.statements import Statement
 from fairvolt.control.orders.order import Order, OrderKind
@@ -25,8 +27,10 @@ _SLACK_TICKS = 10  # by which hosts may differ on one leap
 _DRIFT = 0.001  # between two machines' clocks, at most
 _SETTLING_STEPS = 10  # the first ticks that a host reads may have waited for it
 _MOST_GAPS = 32
-_MOST_LEAPS = 16  # by one host
+MOST_LEAPS = 16  # by one machine
 _LEAP = struct.Struct("<II")
+LEAP = np.dtype([("from_tick", "<u4"), ("ticks", "<u4")])  # the same, on the wire
+_THE_GRID = -1  # in place of a host
 
 
 class Leap(NamedTuple):
@@ -127,8 +131,13 @@ def state_leap(store: "HostStore", zone: int, leap: Leap, by_tick: int = 0) -> N
     """If it may have come much later, a leap of no length follows, which tells by when."""
     earlier = _leaps_in(stated.content) if (stated := store.stated(FactKind.LEAPS, zone)) else []
     own = [leap, Leap(by_tick, 0)] if by_tick - sum(leap) > _SLACK_TICKS else [leap]
-    content = b"".join(_LEAP.pack(*each) for each in [*earlier, *own][-_MOST_LEAPS:])
+    content = b"".join(_LEAP.pack(*each) for each in [*earlier, *own][-MOST_LEAPS:])
     store.state(FactKind.LEAPS.value, zone, sum(leap), content)
+
+
+def told_by_the_grid(rows: bytes) -> Statement:
+    """Those are of type `LEAP`."""
+    return Statement(_THE_GRID, FactKind.LEAPS.value, ALL_ZONES, 0, rows[-MOST_LEAPS * _LEAP.size :])
 
 
 def _leaps_in(content: bytes) -> list[Leap]:
