@@ -1,6 +1,7 @@
 """An inverter whose `WMax` goes no lower than 500 W is cut to 0, and that write is cut short."""
 
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.boxes.driver_box import after, changed
 from rigs.boxes.standby_box import MODERN, change, engaged
 
@@ -104,3 +105,13 @@ def test_nor_does_what_a_trial_has_left_that_was_cut_short_too(box):
     box.drive(0, 0, after(3), scale=0)
     box.release()
     assert changed(box) == {}
+
+
+@still_broken("the registers are just as the clamp left them, and the inverter answers a trial the same way")
+def test_so_does_one_that_equals_the_clamp(box):
+    box = cut_off_at_the_clamp(box)
+    box.server.set(*CAP, 500)
+    box.is_down = False
+    box.release()
+    assert changed(box) in ({}, {CAP: 500})
+    assert_mended(changed(box), 1)

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.grids.tiny_grids import event, tiny
 
 import fairvolt
@@ -273,3 +274,13 @@ def test_an_interrupted_study_says_what_it_keeps_and_goes_on_from_there(tmp_path
     assert f",{table_rows(hosting(feeder(), ['none'], jobs=2, cases=1))[0]['hosting_kw']}," in (
         tmp_path / "out/hosting.csv"
     ).read_text("utf-8-sig")
+
+
+@still_broken("it tries only some sizes, and a tap or a capacitor can spoil those between")
+def test_nor_does_it_step_over_one_that_it_has_not_tried():
+    sizes_kw = np.arange(0, 800.1, 100 / 64)
+    limits = {kw: Limit("voltage", "") if 70 < kw < 80 or kw > 150 else None for kw in sizes_kw}
+    known = {Trial(0, 0, kw, True): limit for kw, limit in limits.items()}
+    found_kw = Search(0, 1, 100, heeds_loading=True, in_every_case=True).capacity(known).kw
+    assert 65 < found_kw <= 150
+    assert_mended(found_kw <= 70, found_kw)

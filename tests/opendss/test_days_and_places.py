@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 
 from fairvolt.errors import InputError
 from fairvolt.opendss.importer import FleetOrder, import_feeder
@@ -77,3 +78,11 @@ def test_degrees_in_either_order_give_the_same_map(master, latitude_first, place
     first, last = (buses.name.tolist().index(name) for name in ("b0.1", "b4.1"))
     span_m = buses.y_m[last] - buses.y_m[first] + 1j * (buses.x_m[last] - buses.x_m[first])
     assert abs(span_m) == pytest.approx(abs(path_m[-1]), rel=0.1)
+
+
+@pytest.mark.parametrize("gap", [[], pytest.param([""], marks=still_broken("OpenDSS reads it as a point"))])
+def test_an_empty_line_does_not_shift_a_shape(noon_kw, gap):
+    values = [round(0.2 + hour / 100, 2) for hour in range(1, 48)]
+    found_kw, _ = noon_kw([*values[:5], *gap, *values[5:]], 1)
+    assert round(found_kw, 2) in (31, 32)
+    assert_mended(round(found_kw, 2) == 32, 1)
