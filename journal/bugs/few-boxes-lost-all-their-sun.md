@@ -48,4 +48,4 @@ While it does, it withholds vars from buses that they would bring in, which the 
 - With the 50 boxes the sun is saved and the run ends better than no control, but the audit still finds voltage and no harm broken: the spill ends before the promise's trial of 60 s is over, and buses are at times over 0.01 pu higher than with no control.
 - The model decides, with ideal regulators. A spill that holds a bus only because a regulator rests in its dead band ends too, and that bus goes out.
 - A zone that has own curves never stands aside. It would have to let go, as a paused one does.
-- The other warnings of `validate` take inverters with no box for neutral.
+- Some warnings of `validate` [still take inverters with no box for neutral](validate-took-unboxed-inverters-for-neutral.md).

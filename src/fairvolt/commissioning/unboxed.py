@@ -1,4 +1,4 @@
-"""What the inverters with no box do for a high voltage, on their own curves."""
+"""What the inverters with no box do for a voltage at the limit, on their own curves."""
 
 import numpy as np
 
@@ -10,17 +10,18 @@ from fairvolt.units import Array
 _ROUNDS, _DAMPING = 12, 0.4
 
 
-def unboxed_kvar(scenario: Scenario, network: Network, bare_pu: Array, part: Array) -> Array:
+def unboxed_kvar(scenario: Scenario, network: Network, bare_pu: Array, part: Array, is_low: bool = False) -> Array:
     """What each absorbs in the weather of `bare_pu`, when the highest device of each `part` is at the limit.
 
     That is when a margin matters. Without these vars, boxes would spill for neighbors that hold their own voltage.
+    If the voltage `is_low`, it is what each injects when the lowest device is at the lower limit.
     """
     devices, curve = scenario.devices, scenario.own_curve * ~has_radio(scenario)
     kvar, moved_pu = np.zeros(len(devices)), np.zeros(len(bare_pu))
     for _ in range(_ROUNDS if curve.any() else 0):
-        v_pu, highest_pu = network.at_devices(bare_pu + moved_pu), np.zeros(part.max() + 1)
-        np.maximum.at(highest_pu, part, v_pu)
-        asked_kvar = _asked_kvar(scenario, curve, v_pu + scenario.band_pu[1] - highest_pu[part])
+        v_pu, worst_pu = network.at_devices(bare_pu + moved_pu), np.full(part.max() + 1, np.inf if is_low else 0.0)
+        (np.minimum if is_low else np.maximum).at(worst_pu, part, v_pu)
+        asked_kvar = _asked_kvar(scenario, curve, v_pu + scenario.band_pu[not is_low] - worst_pu[part])
         kvar += _DAMPING * (asked_kvar - kvar)
         moved_pu = network.response(0 * kvar, kvar)
     return kvar

@@ -26,7 +26,7 @@ from fairvolt.commissioning.preflight.concern import (
     Concern,
 )
 from fairvolt.commissioning.preflight.lost_sun import lost_sun
-from fairvolt.commissioning.preflight.weather import Strain, hardest_moments
+from fairvolt.commissioning.preflight.weather import Strain, hardest_moments, with_own_curves
 from fairvolt.grid import hardware
 from fairvolt.record.bundles import bundled_regions
 from fairvolt.scenario.earshot import has_radio
@@ -156,7 +156,7 @@ class _Study:
         strained: set[int] = set()
         for strain in hardest_moments(self._plant, self._sets) if len(self._sets) else ():
             strained.update(self._group_of_set[strain.groups].tolist())
-            yield from self._at(strain)
+            yield from self._at(with_own_curves(strain, self._sets))
         yield from self._slowness(sorted(strained - {len(self._groups)}))
 
     def _groups_at(self, tick: int) -> Groups:

@@ -9,6 +9,7 @@ from fairvolt.audit.groups.grouping import DEADLINE_TICKS, Partition
 from fairvolt.audit.physics.plant import Plant
 from fairvolt.audit.physics.shocks import SHOCK_PU
 from fairvolt.audit.physics.whatif import CORNERS
+from fairvolt.commissioning.unboxed import unboxed_kvar
 from fairvolt.grid.programs import Programs
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.earshot import has_radio
@@ -31,6 +32,7 @@ class Moment:
     sky: tuple[Array, Array, Array]
     title: str = ""  # of a weather that is not the scenario's own
     job_kw: Array | float = 0.0
+    unboxed_kvar: Array | float = 0.0
 
     @property
     def when(self) -> str:
@@ -42,7 +44,7 @@ class Moment:
         sun_kw = scenario.devices.sun_kw(sun)
         table = self.plant.table(whole, scenario.devices.soc, sun_kw, np.asarray(self.job_kw))
         kw, kvar = self.plant.output(*table.power(ratio * has_radio(scenario)), sun_kw, whole, self.job_kw)
-        return kw, kvar, load, source_pu
+        return kw, kvar + self.unboxed_kvar, load, source_pu
 
     def voltages(self, ratio: Array | float) -> Array:
         """Leading axes of `ratio` batch."""
@@ -107,6 +109,22 @@ def hardest_moments(plant: Plant, buses: Partition) -> list[Strain]:
         sudden = (i == 0) | (recent & (buses.reduce(np.maximum, abs(bare[i] - bare[i - 1])) > SHOCK_PU))
         strains.append(Strain(moments[i], bare[i], np.flatnonzero(chosen[i] & out[i]), sudden))
     return strains
+
+
+def with_own_curves(strain: Strain, buses: Partition) -> Strain:
+    """Inverters with no box give the vars that they would once their zone was back at the edge of the band."""
+    plant, scenario = strain.moment.plant, strain.moment.plant.scenario
+    if not (scenario.own_curve * ~has_radio(scenario)).any():
+        return strain
+    zone, v_pu = scenario.devices.zone, plant.network.at_devices(strain.bare_pu)
+    is_low, is_high = (np.isin(zone, zone[is_out]) for is_out in (v_pu < plant.low_pu, v_pu > plant.high_pu))
+    kvar = np.zeros(len(zone))
+    for injects, rows in ((True, is_low & ~is_high), (False, is_high & ~is_low)):
+        if rows.any():
+            kvar[rows] = unboxed_kvar(scenario, plant.network, strain.bare_pu, zone, is_low=injects)[rows]
+    bare_pu = (moment := replace(strain.moment, unboxed_kvar=kvar)).voltages(0.0).astype(np.float32)
+    out = (buses.reduce(np.minimum, bare_pu) < plant.low_pu) | (buses.reduce(np.maximum, bare_pu) > plant.high_pu)
+    return Strain(moment, bare_pu, strain.groups[out[strain.groups]], strain.sudden)
 
 
 def _turning_points(scenario: Scenario) -> list[int]:
