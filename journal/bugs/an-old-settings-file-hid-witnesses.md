@@ -10,6 +10,6 @@
 
 **What it costs.** A box that is restored from an image in the very start that drops most of its witnesses waits too, if one of those came after the image. Erasing its data ends that.
 
-**Left.** An empty disk knows no neighbors, so waiting there would stop a box whose neighbors have gone for good. In a pilot that never used `install`, records name no witnesses.
+**Left.** An empty disk knows no neighbors, so waiting there would stop a box whose neighbors have gone for good. A box that had all its planned neighbors at its first start names no witnesses in its record.
 
-**Test.** `durable/test_growing_witnesses.py::test_an_image_whose_settings_lack_later_neighbors_waits_for_whoever_may_have_a_change`. Both of its cases lost the derating before.
+**Test.** `durable/test_growing_witnesses.py::test_an_image_whose_settings_lack_later_neighbors_waits_for_whoever_may_have_a_change`. Both of its cases lost the derating before. In one run on seven real agents, the box named the four witnesses that its file lacked, and had its derating once it restarted on the latest file.
