@@ -25,3 +25,8 @@ Seed 7730001 is newly `out too often`. No run has `futile curtailment`.
 **Still open.** A zone whose buses the model takes for held never begins its trial, and one that the model takes for futile ends it though it helps. A later trial lasts 30 s, so it does not renew the audit's finding, which lapses after 20 minutes.
 
 **Tests.** `test_what_the_curve_would_curtail_is_neither_unfair_nor_futile`, `test_an_island_of_epri_j1_spills_nothing_needlessly` and `test_only_as_deep_a_spill_that_does_better_takes_that_finding_back`.
+
+## Over an hour
+
+Four feeders with few boxes behind a high set-point, in broken cloud (7730001, 7730007, 7740000 and 7740001), went from 214,822 bus-seconds to 214,582, and from 1.44 kWh to 1.49. Three break a promise either way.
+Seed 7740001 pushes buses out for 313 bus-ticks, from 216, in one draw. That was not traced.
