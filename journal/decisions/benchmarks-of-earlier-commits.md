@@ -79,3 +79,38 @@ Single runs, on virtual machines that are joined by tunnels with an MTU of 1,500
 
 **Real losses of power** struck six hosts and their grid process, singly and all at once, under `benchmarks/busy_operator.py`.
 [No acknowledged change, installation or order was lost](real-power-loss.md).
+
+## Before 0.4.1 was measured beside 0.4.0
+
+The last table is `run_cost.py` at 077352c5. The commits dc408cde and ef4d8651 were of a branch whose history was lost.
+
+These are wall seconds with start-up, measured in the same way. The column 0.4.0 is of commit dc408cde. `cloud` has 11,400 devices and lasts 200 s. A `run` of it went on meanwhile, and took the operator's commands. Two other rows ran at the same time, on other cores.
+
+| command | cores | 0.3.0 | 0.4.0 |
+|---|---|---|---|
+| `simulate cloud`; the target is 10 s | 1 | 27 (24 to 30) | 30 (25 to 32), missed |
+| `simulate cloud` | 4 | 11.1 (9.7 to 11.8) | 10.8 (10.3 to 11.7) |
+| `compare cloud`; the target is 15 s | 4 | 43 (37 to 44) | 44 (38 to 47), missed |
+| `check` | 4 | 4.0 (3.8 to 4.6) | 3.9 (3.6 to 4.5) |
+| `report` | 4 | 4.3 (3.8 to 4.4) | 4.1 (3.2 to 4.5) |
+| `validate cloud` | 4 | 2.5 (2.2 to 3.5) | 3.0 (2.6 to 3.3) |
+| `status --summary` | | 1.1 (1.0 to 1.5) | 1.6 (1.2 to 1.9) |
+| `pause` of one zone | | 1.6 (1.4 to 2.0) | 1.7 (1.6 to 1.8) |
+| `limit` of one zone | | | 1.8 (1.6 to 2.0) |
+| `orders` | | | 1.4 (1.1 to 1.6) |
+| `token --may` | | | 1.4 (1.2 to 1.5) |
+
+The main job is a little slower to simulate than in the first release, and its result is better. This is `simulate noon` on one core, at commits 870f34c and ef4d8651:
+
+| | wall seconds | longest time out of band | bus-seconds out of band | time until fair |
+|---|---|---|---|---|
+| first release | 15.3 (13.5 to 15.3) | 1.0 s | 7,768 | 16.2 s |
+| 0.4.0 | 17.7 (17.1 to 18.1) | 0.9 s | 4,611 | 13.6 s |
+
+| | measured | target |
+|---|---|---|
+| cores | 4.8 (4.7 to 5.2) | 2.8, missed |
+| memory in GB, with shared pages counted once | 5.9 (5.9 to 6.0) | 4, missed |
+| latency in ms, 99th percentile | 48 (47 to 54) | 30, missed |
+| late commands | 0 (0 to 0.006%) | under 0.1% |
+| seconds from the command to the first tick | 17 (16 to 18) | |
