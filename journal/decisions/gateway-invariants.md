@@ -72,3 +72,8 @@ Of 12 timed set-points that went to two gateways up to 0.7 s apart, 2 got `BLOCK
 
 `benchmarks/schedule_drill.py` at `ad4bf4ae`, seeds 7301 to 7310, 180 s each and five at a time on three cores: no claim was untrue. They had 131 controls, 699 responses, 48,504 judged limits of PV systems, and 71 failures of a gateway, the server, a host or the grid process.
 A limit is judged only once a gateway has had a poll and 10 s to follow the last change.
+
+With each host watched by itself, seeds 9201 to 9212 failed three times: once by [the check's fault](../bugs/schedule-check-misdated-a-slow-look.md), and twice for [a control that was dropped near its end](../bugs/control-dropped-near-its-end-was-called-superseded.md).
+At `8d0b45c02`, seeds 9301 to 9312 were clean, 180 s each and three at a time on three busy cores. They had 85 failures, and all 185 "started" were judged.
+
+A zone's turn still ends after one order while others wait. That acts only in a cell of over 1,024 zones, where a wave of later controls would otherwise hold up the next wave's first for 15 s. It was kept on that reasoning, and not measured.

@@ -15,6 +15,7 @@ from fairvolt.gateway.ieee2030_5.following import Turn
 from fairvolt.gateway.ieee2030_5.schedule import Schedule
 from fairvolt.gateway.ieee2030_5.steering import Steering
 from fairvolt.gateway.listing import Listing
+from fairvolt.operator import zones
 from fairvolt.operator.zones import IN_ORDER, UNSEEN, fleet_standing
 from fairvolt.wire.folder import ClusterFolder
 
@@ -66,13 +67,20 @@ def test_it_goes_on_publishing_while_a_poll_hangs(monkeypatch):
     assert has_published.is_set()
 
 
-def test_a_zone_is_not_in_order_while_a_silent_host_may_have_devices_that_were_switched_into_it(tmp_path):
+def test_a_zone_is_not_in_order_while_a_silent_host_may_have_devices_that_were_switched_into_it(tmp_path, monkeypatch):
+    parts, guests_of = {}, zones._may_have_guests_of
+    monkeypatch.setattr(zones, "_may_have_guests_of", lambda *told: parts.update(told[1]) or guests_of(*told))
+
+    def do_all_know():
+        """The moved devices may hear of the switching first, and what only a dead host knew cannot show."""
+        return all(part.get("switched") for own in parts.values() for part in own if part.get("devices"))
+
     with Hosts(tmp_path, two_feeders(*transfer(1), duration_s=900, load=0.2), hosts=6) as fleet:
         folder = ClusterFolder(fleet.cluster)
 
         def fed_over_the_tie():
             return next((row for row in fleet_standing(folder, 30).zones if row["zone"] == "z1"), {})
 
-        until(lambda: (row := fed_over_the_tie()).get("devices") == 4 and row["state"] == IN_ORDER)
+        until(lambda: (row := fed_over_the_tie()).get("devices") == 4 and row["state"] == IN_ORDER and do_all_know())
         fleet.stop(f"host-{folder.placement()['d3']}", kills=True)
         assert fed_over_the_tie()["state"] == UNSEEN
