@@ -8,11 +8,14 @@ import pytest
 from rigs.processes.credentials import plain_call, token_of
 from rigs.processes.real_cluster import until
 
+from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.host import mesh_access
 from fairvolt.host.api_client import call, fetch
+from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.api_server import Reply
 from fairvolt.host.mesh_access import Call
 from fairvolt.host.mesh_texts import Box, deflated, general, json_bytes, particular
+from fairvolt.keys.signer import Signer
 from fairvolt.operator.zones import fleet_standing
 from fairvolt.wire.relay.haul import Haul, Piece
 from fairvolt.wire.relay.packets import Packet, Way, pieces_of
@@ -54,6 +57,17 @@ def test_a_relay_cannot_answer_for_another_box(row, impatient):
     assert ask(row, 3, CUT, timeout_s=1)[0] == 0
     row.alter = lambda sender, packet: packet
     assert ask(row, 3, CUT)[1]["version"] == 3
+
+
+def test_a_box_that_hears_too_few_peers_takes_a_persons_pause_at_the_first_question(row):
+    """The next may come much later, since the office waits for dead boxes."""
+    assert row.do("token", "ann", "--may", "pause") == 0
+    access, box = row.access("tokens/ann"), row.folder.machines()[1]
+    pause = Signer.of(access.token()).signed(Order(0, 1, OrderKind.PAUSE, 0, 1).fact())
+    row.keyrings[row.all[1]].linked.update({0, 2, 3})
+    assert ask(row, 1, CUT)[0] == 503
+    assert call(box.address, access, ORDERS_PATH, {"zone": 0, "signed": [pause.encode().hex()]}, 60)[0] == 200
+    assert row.asked == [(1, ORDERS_PATH)]
 
 
 def test_each_box_judges_the_asker_itself(row):

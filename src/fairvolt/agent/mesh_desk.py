@@ -21,7 +21,7 @@ from fairvolt.host.api_messages import FIGURES_PATH, KEYS_PATH, MESH_PATH, ORDER
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.host.mesh_questions import SIGNED, Answer, Ask, PairKey, Question, question_in
 from fairvolt.host.mesh_texts import Box, particular
-from fairvolt.host.order_desk import fact_from_text
+from fairvolt.host.order_desk import fact_from_text, is_pause
 from fairvolt.keys.badge import Badge
 from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
@@ -163,10 +163,17 @@ class MeshDesk:
             if not (isinstance(response.body, bytes) and response.content_type == "application/json"):
                 return refusal(HTTPStatus.NOT_FOUND, "that is not asked by radio")[:2]
             answer = json.loads(response.body)
-            if not _is_under_way(path, message, answer, is_first) or time.monotonic() > until_s:
+            is_held_up = response.code == HTTPStatus.SERVICE_UNAVAILABLE and _gives_a_pause(path, message)
+            if not (is_held_up or _is_under_way(path, message, answer, is_first)) or time.monotonic() > until_s:
                 return response.code, answer
-            is_first = False
+            is_first &= is_held_up
             time.sleep(TICK_S)
+
+
+def _gives_a_pause(path: str, message: Json | None) -> bool:
+    """A person's waits a moment for the peers, and the office's next question may be too late to count as a repeat."""
+    texts = message.get("signed", ()) if message and path == ORDERS_PATH else ()
+    return any(is_pause(fact_from_text(text)) for text in texts)
 
 
 def _is_under_way(path: str, message: Json | None, answer: Json, is_first: bool) -> bool:
