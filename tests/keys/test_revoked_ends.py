@@ -3,6 +3,7 @@
 import pytest
 from keys.test_false_switches import BOXES, THIEF, Row
 from keys.test_switches_on_hosts import Cell
+from known_faults import assert_mended, still_broken
 from orders.test_zone_view import reply_of
 from rigs.processes.credentials import AUTHORITY
 
@@ -131,3 +132,12 @@ def test_the_list_shows_a_pause_that_is_still_obeyed_beside_a_revoked_keys_end(i
     view = ZoneView(Zone(0, {}, [0, 1]), replies)
     (row,) = order_list._described(view, ZoneClock(200, 200), lambda fact: is_void and fact == end)
     assert (row["state"], row["obeyed_by"]) == (state, 1)
+
+
+@still_broken("only the dates tell whether an order was given after a revocation")
+@pytest.mark.parametrize("kind", [Boxes, Hosts])
+def test_a_machine_takes_a_missed_limit_although_a_fast_clock_has_signed_the_one_before(kind, sign):
+    fleet, ahead_s = without_ann(kind, "revoked"), 120
+    fleet.give(sign(BO, LIMIT._replace(terms=packed(0.9)), REVOKED_S - 30 + ahead_s))
+    fleet.plant(lower := sign(ANN, LIMIT._replace(id=9, given_s=2), REVOKED_S - 20))
+    assert_mended(holders(fleet, lower) == {True}, 1)
