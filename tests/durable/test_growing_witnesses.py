@@ -86,6 +86,22 @@ def test_an_image_whose_settings_lack_later_neighbors_waits_for_whoever_may_have
     street.run_until(lambda: street.is_as_acknowledged(0), 60)
 
 
+def test_an_image_whose_later_neighbors_were_removed_says_how_to_go_on():
+    street = begun_with([1])
+    image = copy_of(street.disks[0], 0)
+    start_on(street, [1, 2, 3, 4])
+    street.run_until(lambda: street.is_as_acknowledged(0), 60)
+    street.ask(0, "capacity", scale=0.5)
+    street.run(1)
+    unlink(street, 2, 3, 4)
+    street.neighbors[0] = [1]
+    start_on(street, [1], image)
+    never_wrong(street, 20)
+    assert "on empty data if they have been removed" in street.status(0)["problem"]
+    start_on(street, [1], "lost")
+    street.run_until(lambda: street.is_as_acknowledged(0), 60)
+
+
 def test_on_its_own_disk_it_goes_on_without_neighbors_that_were_taken_out():
     street = begun_with([1, 2, 3, 4])
     street.ask(0, "capacity", scale=0.5)

@@ -112,7 +112,10 @@ class Recovery:
         if self.stage == Stage.CLAIMING and self._needs_all_since is not None:
             return f"it is taking new witnesses, so it needs all of them; silent are {self._poll.silent()}"
         if self._unlisted:
-            return f"its settings file lacks its witnesses {sorted(self._unlisted)}; restart it on the latest one"
+            return (
+                f"its settings file lacks its witnesses {sorted(self._unlisted)}; restart it on the latest one, "
+                "or on empty data if they have been removed"
+            )
         if self.stage == Stage.FETCHING:
             return "it is catching up: no neighbor has given its record back yet"
         if self.stage == Stage.COLLECTING and self._is_unsaved:
