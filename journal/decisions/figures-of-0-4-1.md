@@ -4,7 +4,8 @@
 
 **Method.** The seeds and commands are those of [the last figures](last-figures.md), so the rows can be paired. They are thus no longer fresh: one remedy was judged on the `as-built` seeds, and was not kept.
 Balanced scenarios, the rules with no radio, the switchings of the IEEE 123, and ckt7 with 3% ran at 3ce5a9260. The default rule on imported feeders ran again at cf370b332, after its last change, which lengthened the trial of a futile curtailment.
-Fifty `brief` seeds had the same summaries at both commits.
+Fifty `brief` seeds had the same summaries at both commits. At a776ca197, whose audit holds more batteries to their ramp, the 200 `as-built` seeds gave the same counts as at cf370b332.
+Of the fault schedules in `docs/durability.md`, 300 on hosts ran at the first of these commits and 700 at the second. Those on agents ran at the third.
 
 ## What moved
 
