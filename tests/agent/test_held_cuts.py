@@ -201,3 +201,15 @@ def test_a_batterys_cut_outlives_its_box(box):
     box.driver.close()
     time.sleep(3)
     assert_mended(box.server.der.w < 2010, box.server.der.w)
+
+
+@still_broken("a retirement ends a battery's command in one write")
+def test_a_derated_battery_that_is_retired_returns_to_its_job_along_the_ramp(box):
+    box = box(BATTERY_ROW, MODERN, told={"ramp_kw_s": 1})
+    box.assume_probed()
+    box.server.job_w = 5000
+    box.drive(0, 0, box.gives(2, 0), scale=0.4)
+    box.driver.allowed = Allowed(0.4, False)
+    box.drive(0, 0, lambda: box.server.der.w > 4900, scale=0.4)
+    leap_kw = (box.server.job_w - box.written("WSet")[-1]) / 1000
+    assert_mended(leap_kw < 1, leap_kw)

@@ -3,7 +3,9 @@
 from unittest.mock import MagicMock
 
 import numpy as np
+import pytest
 from keys.test_false_statements import TIMED, Cell
+from known_faults import assert_mended, still_broken
 
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.main import GridProcess
@@ -42,3 +44,24 @@ def test_it_keeps_the_latest(tmp_path):
     for number in range(20):
         state.note_leap(1000 * number, 400)
     assert len(state.leaps) == MOST_LEAPS and state.leaps[-1].tolist() == (19_000, 400)
+
+
+@pytest.mark.parametrize(
+    "is_alone",
+    [True, pytest.param(False, marks=still_broken("a grid process that shares its cell tells no host of a leap"))],
+    ids=["one grid process", "several"],
+)
+def test_a_host_that_hears_no_peer_takes_no_leap_off_a_timed_order(tmp_path, is_alone):
+    process, state = MagicMock(_tick=51, _awaited=set(), _is_alone_in_its_cell=is_alone), InverterState(tmp_path)
+    process._state, process._part.host_rows = state, {0: []}
+    state.catch_up, state.skip_to = MagicMock(), lambda tick: setattr(process, "_tick", tick)
+    process._beat_tick.return_value, process._pace.take_gain_s.return_value = 451, 40.0
+    GridProcess._catch_up(process)
+    GridProcess._tell_leaps(process)
+    process._feed.put.assert_called_once_with("leap", 50, 400, 451)
+    node = Cell().hosts[0][0]
+    for call in process._endpoint.send.call_args_list:
+        node.hear_grids_leaps(call.args[-1].tobytes())
+    node.step(Inputs(451, 45.1, np.zeros(1, MEASUREMENT)))
+    lost_ticks = 400 - node.orders.leaps.ticks_since(TIMED)
+    assert_mended(lost_ticks == 0, lost_ticks)
