@@ -185,3 +185,19 @@ def test_a_pause_lasts_its_time_by_the_wall_clock_while_ticks_are_made_up(pace):
     running.wait(pace * 10)
     assert running.idle in ([], [0, 1, 2, 3])
     assert_mended(running.idle, 1)
+
+
+@still_broken("a host takes its own suspension for a leap, and an order that is dated within one gets the rest of it")
+def test_a_pause_that_came_and_went_while_a_host_was_suspended_does_not_bind_it():
+    running = Running(TABLES)
+    running.wait(2)
+    asleep_tick = running._run.grid.tick
+    running.wait(2)
+    assert running.give("pause", id="crew", for_s=8)["status"] == "acknowledged"
+    running.wait(12)
+    assert running.idle == []
+    state_leap(
+        running.core.keeping.stores[0], FIRST_ZONE.number, Leap(asleep_tick, running._run.grid.tick - asleep_tick)
+    )
+    running.wait(2)
+    assert_mended(running.idle == [], 1)
