@@ -9,6 +9,7 @@ from orders.test_order_facts import KEY
 from rigs.drills.agent_links import LinkedStreet
 
 from fairvolt.agent.controller import AgentNode
+from fairvolt.agent.engagement import Engager
 from fairvolt.agent.power_cap import Roof
 from fairvolt.agent.set_points import NO_SPILL
 from fairvolt.control.orders.order import Order, OrderKind
@@ -49,6 +50,18 @@ def test_a_box_that_only_watches_is_named_as_one_that_cannot_follow(street):
     answer = give(street, "limit", id="usual", share=0.4, standing=True)
     assert answer["cannot_limit"] == answer["only_watch"] == [f"{box}" for box in range(BOXES)]
     assert f"Held by 0 of {BOXES} controllers." in answer_lines("F", {"standing": True}, answer, "")
+
+
+def test_nobody_expects_a_retired_roof_to_follow_though_its_box_is_engaged(street, monkeypatch):
+    monkeypatch.setattr(AgentNode, "_drives", True)
+    monkeypatch.setattr(Engager, "mode", "engaged")
+    node = street.latest[0]._node
+    limit = Order(int(node.fleet.settings["zone"][0]), 1, OrderKind.LIMIT, 0, 0)
+    request = parse_orders({"zone": limit.zone, "signed": [signed(limit.fact(), KEY).encode().hex()]})
+    for is_retired in (False, True):
+        node._driver.allowed = node._driver.allowed._replace(enrolled=not is_retired)
+        (state,) = node.take_orders(request, {"0": 0})["devices"]
+        assert state["cannot_limit"] == state["only_watches"] == is_retired
 
 
 def test_it_names_a_roof_that_does_not_store_a_limit_or_stays_below_it(street, monkeypatch):

@@ -185,9 +185,10 @@ class AgentNode(HostedNode):
         answer = super().take_orders(request, ids)
         allowed, is_in_hand = self._driver.allowed, self._drives or (self._has_let_go and self.lease is not None)
         is_in_hand = is_in_hand and allowed is not None and allowed.enrolled
+        is_left_out = self.engager.mode == "watching" or (allowed is not None and not allowed.enrolled)
         for state in answer.get("devices", ()) if self._is_roof else ():
             state |= verdicts(limits_among(request.facts), self._driver, is_in_hand)
-            state["only_watches"] = self.registry.is_current and self.engager.mode == "watching"
+            state["only_watches"] = self.registry.is_current and is_left_out
         return answer
 
     def switch_version(self) -> int:

@@ -58,6 +58,7 @@ def from_july(header, *forms, later_h=0.5):
 
 QUARTERS_AT = np.datetime64("2025-01-01T00:07:30") + np.arange(35_040) * np.timedelta64(900, "s")
 JULY_S = 1_751_328_000  # when it began in UTC
+LATE_S = np.random.default_rng(0).uniform(0, 20, 8760)
 SAME_LOAD = {
     "months by name": (from_july("Read,Hour,value", '"%b %d, %Y",%H'), {}),
     "a short calendar": (from_july("Yr,Mo,Dy,Hr,value", "%Y,%m,%d,%H"), {}),
@@ -124,6 +125,13 @@ SAME_LOAD = {
     },
     "megawatts": (lines("index,Watts Bar (megawatts)", HOURS, LOAD / 5), {}),
     "a unit in each row": (lines("value,UOM", QUARTERS / 20, ["MWh"] * 35_040), {}),
+    "a unit beside a plant's unit": (lines("unit,uom,value", ["T1"] * 8760, ["kW"] * 8760, 200 * LOAD), {}),
+    "a dash for some units": (lines("value,unit", 200 * LOAD, ["-", *["kW"] * 8759]), {}),
+    "a level of voltage": (lines("index,Low voltage load", HOURS, LOAD), {}),
+    "a spreadsheet's times, some seconds late": (
+        lines("Stamp,value", np.roll(44_562 + (HOURS + 0.5) / 24 + LATE_S / 86_400, 4380), np.roll(LOAD, 4380)),
+        {},
+    ),
     "beside vars": (lines("index,Load MVAR,Load MW", HOURS, LOAD, LOAD / 5), {}),
     "beside a register": (lines("register,kW", 40_000 + np.cumsum(LOAD) / 10, 200 * LOAD), {}),
     "hours of the year, sorted by load": (lines("Hour,value", np.argsort(LOAD) + 1, np.sort(LOAD)), {}),
@@ -287,6 +295,7 @@ REFUSED = {
     "vars": ({"load": lines("index,Load MVAR", HOURS, LOAD)}, "no name for the load"),
     "a register": ({"load": lines("kWh", np.cumsum(LOAD)), "peak_load": 1}, "only rise"),
     "two units": ({"load": lines("value,unit", LOAD, ["kW", "MW"] * 4380)}, "different units"),
+    "rows of vars": ({"load": lines("value,unit", LOAD, ["kW", "kvar"] * 4380)}, "different units"),
     "UTC in each row": ({"load": lines("time,tz,value", stamps(), ["UTC"] * 8760, LOAD)}, "--utc-offset-h"),
     "an unknown calendar": ({"load": from_july("Monat,Tag,value", "%m,%d")}, "'07' under 'monat'"),
     "watts": ({"sun": lines("", 1000 * SUN)}, "--full-sun"),

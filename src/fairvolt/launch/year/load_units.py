@@ -8,6 +8,7 @@ _UNIT = re.compile(
     r"(?P<energy>[_./*·]?h(r|our)?)?s?(?P<rate>/h(r|our)?)?(?![a-z])"
 )
 _KW = {"": 1e-3, "k": 1.0, "m": 1e3, "g": 1e6}
+_LEVEL = re.compile("(low|medium|high)_voltage")
 _NO_LOAD = re.compile(r"[km]var|(?<![a-z])(var[sh]?|reactive|volts?|voltage|price|cost|temperature)(?![a-z])|^kv$")
 
 
@@ -29,4 +30,4 @@ def unit_in(text: str) -> Unit | None:
 
 def is_no_load(column: str) -> bool:
     """Whether it names something else that a meter's export has."""
-    return _NO_LOAD.search(column) is not None and not unit_in(column)
+    return _NO_LOAD.search(_LEVEL.sub("", column)) is not None and not unit_in(column)

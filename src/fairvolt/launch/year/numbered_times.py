@@ -21,6 +21,7 @@ _FORMATTING = re.compile(r"\.0+$|,(?=\d{3}\b)")  # that a spreadsheet gives to w
 _SPREADSHEETS_1970 = 25_569  # as a day of theirs
 _YEARS_S = 20 * 365 * DAY_S, 130 * 365 * DAY_S  # from 1990 to 2100
 _LEAST_READ = 0.9  # of the cells. The rest are then NaN
+_JITTER = 0.02  # of a step
 _SPAN_S = 300 * DAY_S, 3 * 366 * DAY_S
 
 
@@ -52,9 +53,10 @@ def _is_written_as(cell: str, form: str) -> bool:
 
 
 def _is_evenly_paced(seconds: Array) -> bool:
-    """Rounding makes up to three steps of one."""
-    counts = np.unique(np.diff(seconds[np.isfinite(seconds)]), return_counts=True)[1]
-    return bool(np.sort(counts)[-3:].sum() > counts.sum() / 2)
+    """Rounding makes up to three steps of one, and a logger may stamp each row some seconds late."""
+    steps_s, counts = np.unique(np.diff(seconds[np.isfinite(seconds)]), return_counts=True)
+    usual_s = steps_s[np.argsort(counts)[-3:]]
+    return bool(counts[np.isclose(steps_s[:, None], usual_s, rtol=_JITTER).any(axis=1)].sum() > counts.sum() / 2)
 
 
 def _run_through_a_year(seconds: Array) -> bool:

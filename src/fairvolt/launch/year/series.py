@@ -89,7 +89,9 @@ def read_series(path: Path, option: str, column: str | None = None, utc_offset_h
 
 
 def _unit_of_rows(table: Table) -> Unit | None:
-    units = {unit_in(f"({cell})") for name in _UNIT_COLUMNS for cell in {*table.text(name)} if cell}
+    """A column in which no cell is a unit names something else, such as a plant's."""
+    columns = ({unit_in(f"({cell})") for cell in {*table.text(name)} if cell.strip("-")} for name in _UNIT_COLUMNS)
+    units = {unit for own in columns if any(own) for unit in own}
     if len(units) > 1:
         raise InputError(f"{table.path}: its rows have different units; keep one series in a file")
     return next(iter(units), None)
