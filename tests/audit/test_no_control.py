@@ -151,6 +151,15 @@ def test_only_as_deep_a_spill_that_does_better_takes_that_finding_back(monkeypat
     assert broken(summary, "voltage") == rules
 
 
+@pytest.mark.parametrize("ratio", [-2, -1.9])
+def test_so_does_the_same_share_of_less_sun_that_brings_the_bus_in(ratio):
+    haze = {"at_s": 80, "kind": "solar", "to": 0.88, "over_s": 20}
+    scenario = with_events(thin_fleet(20, 240, trunk=7.5), [*SUNRISE, haze])
+    block = play(scenario, ratio=with_box_at((1, ratio), (70, -1), (130, ratio), (220, -1)))
+    assert block.v_pu[1400:2200].max() < 1.05 < block.v_pu[2250:].max(axis=1).min()
+    assert "late" in broken(judge(scenario, block), "voltage")
+
+
 def test_a_spill_that_gains_enough_is_capacity():
     scenario = thin_fleet(20, 100, trunk=3)
     assert broken(audit(scenario, ratio=with_box_at((1, -1))), "voltage") == {"not at limit"}

@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit.test_no_control import SUNRISE, thin_fleet, with_box_at
 from known_faults import assert_mended, still_broken
 from rigs.audits.runs import audit, broken, doctored, feeder, judge, load, play, steps
 from rigs.grids.tiny_grids import event, tiny
@@ -110,13 +109,3 @@ def test_a_device_that_obeys_a_pause_which_reached_it_during_its_move_is_not_unf
     marked, unmarked = (judge(with_events(line, [pause | more]), block) for more in ({"inherited_by": ["d3"]}, {}))
     assert not broken(marked, "fairness") and broken(unmarked, "fairness") <= {"unfair"}
     assert_mended(not broken(unmarked, "fairness"), 1)
-
-
-@still_broken("it compares the depth of two spills in kW, whatever the sun")
-def test_a_whole_spill_that_brings_its_bus_in_under_less_sun_is_futile_no_longer():
-    world = with_events(
-        thin_fleet(20, 240, trunk=7.5), [*SUNRISE, {"at_s": 80, "kind": "solar", "to": 0.88, "over_s": 20}]
-    )
-    block = play(world, ratio=with_box_at((1, -2), (70, -1), (130, -2), (220, -1)))
-    assert block.v_pu[1400:2200].max() < 1.05 < block.v_pu[2250:].max(axis=1).min()
-    assert_mended("late" in broken(judge(world, block), "voltage"), 1)

@@ -12,7 +12,7 @@ from fairvolt.audit.voltage.futility import TRIAL_TICKS, behind_own_regulators, 
 from fairvolt.units import TICKS_PER_S
 
 _STANDS_TICKS = round(TRIAL_TICKS / SPILLED_SHARE)  # by then a zone can afford to try again with all of its sun
-_AS_DEEP = 0.95  # of the deepest spill that was found futile
+_AS_DEEP = 0.95  # of the deepest spill that was found futile, in kW or as a share of the sun
 
 
 class FutileSpills:
@@ -21,13 +21,13 @@ class FutileSpills:
     Once a spill is found futile, the zone may spend 30 s on ending it, and 5% of its sun on trying again.
     """
 
-    lasting = ("_spilled_ticks", "_stands_until", "_overspent_kw_ticks", "_most_kw")
+    lasting = ("_spilled_ticks", "_stands_until", "_overspent_kw_ticks", "_most_kw", "_most_share")
 
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally, zones = plant, tally, len(plant.scenario.zones)
         self._spilled_ticks = np.zeros(zones, np.int64)  # without a break
         self._stands_until = np.full(zones, -NEVER)  # the finding
-        self._overspent_kw_ticks, self._most_kw = np.zeros((2, zones))  # since that finding
+        self._overspent_kw_ticks, self._most_kw, self._most_share = np.zeros((3, zones))  # since that finding
 
     def feed(self, stretch: Stretch, unaided: Unaided, spills: Spills) -> None:
         plant, tick, zone = self._plant, int(stretch.ticks[-1]), self._plant.scenario.devices.zone
@@ -39,15 +39,18 @@ class FutileSpills:
         for number in np.flatnonzero(spilling & (stands | tried)).tolist():
             futile[number] = self._is_futile(stretch, unaided, number)
         # If a smaller spill does better, that speaks for ending it, and takes no finding back.
-        decides = tried & (futile | (spilled_kw >= _AS_DEEP * self._most_kw))
+        shares = spilled_kw / could_kw.clip(1e-3)
+        is_as_deep = (spilled_kw >= _AS_DEEP * self._most_kw) | (shares >= _AS_DEEP * self._most_share)
+        decides = tried & (futile | is_as_deep)
         self._stands_until[decides] = np.where(futile, tick + _STANDS_TICKS, -NEVER)[decides]
         self._overspent_kw_ticks += (spilled_kw * futile - SPILLED_SHARE * could_kw) * len(stretch)
         self._most_kw = np.maximum(self._most_kw, spilled_kw * futile)
+        self._most_share = np.maximum(self._most_share, shares * futile)
         lapsed = self._stands_until < tick
-        self._overspent_kw_ticks[lapsed] = self._most_kw[lapsed] = 0
+        self._overspent_kw_ticks[lapsed] = self._most_kw[lapsed] = self._most_share[lapsed] = 0
         plant.spill_is_futile[:] = ~lapsed
         for number in np.flatnonzero(futile & (self._overspent_kw_ticks > SPILLED_TICKS * self._most_kw)).tolist():
-            title, share = plant.scenario.zones[number], spilled_kw[number] / could_kw[number]
+            title, share = plant.scenario.zones[number], shares[number]
             detail = f"it goes on curtailing {share:.0%} of its PV power, and " + self._outcome(
                 stretch, unaided, number
             )
