@@ -30,3 +30,4 @@ Seed 7730001 is newly `out too often`. No run has `futile curtailment`.
 
 Four feeders with few boxes behind a high set-point, in broken cloud (7730001, 7730007, 7740000 and 7740001), went from 214,822 bus-seconds to 214,582, and from 1.44 kWh to 1.49. Three break a promise either way.
 Seed 7740001 pushes buses out for 313 bus-ticks, from 216, in one draw. That was not traced.
+In four more draws it went from 256 to 189, from 183 to 187, from 60 to 205 and from 163 to 163, so the draws differ by as much as the change does.

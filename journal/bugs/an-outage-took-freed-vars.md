@@ -62,3 +62,9 @@ With the chosen one, 24 fresh `feeders` seeds with a silence (from 36000000) and
 Undoing the whole change would bring back up to twice the bus-seconds in repeated outages, and a third to four fifths more curtailment in a lasting silence. So it stays.
 
 **Tests.** The seed passes in `test_open_on_feeders.py`, and one of the two draws that still fail is pinned beside it.
+
+## On one phase
+
+A tester put all six transformers on one phase, so that the share is under 1, with real meters, two outages of 5 to 14 s and one of 70 s.
+On 16 fresh roads (odd seeds from 99501), the share took the count of needless curtailments from 445 to 397, and left the bus-seconds at 1,358. Either way, 15 break a promise and 6 oscillate.
+Road 99517 no longer oscillates. Road 99501 now does in 5 of 5 draws, from none, and is pinned in `test_a_silent_road_on_one_phase_comes_to_rest`.

@@ -128,3 +128,13 @@ def test_a_battery_that_missed_the_end_of_its_bars_is_told_again(tmp_path):
     lost = [{"at_s": 60, "kind": "radio", "loss": 1}, {"at_s": 66, "kind": "radio", "loss": 0.2}]
     run = play(world, 85, [{"at_s": 60, "kind": "load", "to": 0.1}, *lost])
     assert run[55:60].p_kw[:, 3].min() > 3 and run[80:].p_kw[:, 3].max() < 0.2
+
+
+@still_broken("a roof holds its spill only for the vars behind its own transformer, which can be too weak a hold")
+def test_a_silent_road_on_one_phase_comes_to_rest(tmp_path):
+    world = road(tmp_path, 99501, phases=1)
+    world = replace(world, source_pu=min(world.source_pu + 0.012, 1.046))
+    times = {"silence": (100, 130, 160), "heal": (109, 139)}
+    events = [{"at_s": at_s, "kind": kind} for kind, each in times.items() for at_s in each]
+    run = play(replace(world, seed=1), 230, events, hosts=1, every_ticks=10)
+    assert_kept(run.summary, "fallback: oscillates", "harm: needless curtailment", "fairness: unfair")

@@ -27,20 +27,21 @@ new load.h{at} phases=1 bus1=s{at}.1 kv=0.24 kw={home_kw} pf=0.95 vmaxpu=1.2
 _ROOF = "new pvsystem.p{at}_{each} phases=1 bus1=s{at}.1 kv=0.24 pmpp={kw} kva={kva:g} vmaxpu=1.2\n"
 
 
-def road(folder, seed):
+def road(folder, seed, phases=3):
     """Half of the seeds have a regulator, and the odd ones have real meters."""
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
     dice = np.random.default_rng(seed)
     roofs, kw, volts = int(dice.choice([3, 5, 8])), float(dice.choice([7, 10])), dice.choice([0, 0, 123, 121])
     sun, source_pu = round(dice.uniform(0.8, 1), 2), round(dice.uniform(1.02, 1.04), 3)
-    km, home_kw = dice.uniform(1.5, 4) * 17 / roofs * 0.6, roofs * kw * dice.uniform(0.3, 0.7)
+    reach = 0.6 if phases == 3 else 0.35
+    km, home_kw = dice.uniform(1.5, 4) * 17 / roofs * reach, roofs * kw * dice.uniform(0.3, 0.7)
     script, fill = _SOURCE.format(source_pu=source_pu), dice.uniform(0.88, 1.05)
     alike = {"km": km, "farm_kw": roofs * kw * 1.2, "home_kw": home_kw}
     for at in range(1, 7):
         start = "r" if volts and at == 3 else f"b{at - 1}"
         kva = (roofs * kw * sun - 0.3 * home_kw) / 1.04 / 1.1 / (fill * dice.choice([1, 1, 1, 0.6]))
         script += _REGULATOR.format(volts=volts) * (start == "r")
-        script += _POLE.format(at=at, start=start, phase=at % 3 + 1, kva=kva, rated_kva=kva * 1.1, **alike)
+        script += _POLE.format(at=at, start=start, phase=at % phases + 1, kva=kva, rated_kva=kva * 1.1, **alike)
         script += "".join(_ROOF.format(at=at, each=each, kw=kw, kva=kw * 1.1) for each in range(roofs))
     (master := folder / "road.dss").write_text(script + "set voltagebases=[12.47 0.416]\ncalcvoltagebases\n")
     world, inverters = import_feeder(master, FleetOrder()).scenario, _REAL_METERS if seed % 2 else InverterSettings()
