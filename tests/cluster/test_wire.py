@@ -219,6 +219,17 @@ def test_two_greetings_in_a_row_are_not_read_as_one(pair):
     assert not receiver.counts["other_version"]
 
 
+@pytest.mark.parametrize("kind", [Kind.RELAYED, Kind.PACKED_FRAME])
+def test_nor_are_two_packets_of_one_length_between_boxes(pair, kind):
+    (sender, receiver), packets, arrived = pair.ends, [b"first", b"other"], []
+    receiver._peers[0].accepts = {kind: 1}
+    for packet in packets:
+        sender.send(1, kind, 0, np.frombuffer(packet, np.uint8))
+    while sum(each.length for each in arrived) < len(packets):
+        arrived += (each for each in receiver.receive(5) if each.kind == kind)
+    assert [each.rows for each in arrived] == packets
+
+
 def test_rows_of_the_wrong_size_or_kind_are_dropped(pair):
     pair.ends[0].send(1, Kind.FRAMES, 1, np.zeros(5, np.uint8))
     pair.ends[0].send(1, Kind.ANSWERS, 1, numbered(1))
